@@ -10,7 +10,7 @@
 | Hold the start of a lane against its middle | `cat *.fq.gz` of several lanes puts the mates elsewhere |
 | **Place the first reads in the graph, and look for a row of reads that face them** | It needs only the saved batches |
 
-Only the last was built, in [`unpaired.rs`](../crates/assembly/src/unpaired.rs). It takes 256 reads of each of the two lanes with the most single reads, and seeks an eighth of the words within 1,000 bases, so up to 32 reads of a row of mates fit.
+Only the last was built, in [`unpaired.rs`](../crates/assembly/src/unpaired.rs). It takes 256 reads of each of the two lanes with the most single reads, and seeks up to 65,000 of the words within 1,000 bases. A fixed eighth of them was too few among the short unitigs of a plant.
 A fixed threshold would not do: in a genome of a few kilobases, or among reads that are sorted by position, many fit in every row. So the best row is held against the third best.
 At first the nodes exchanged the words, some 400 kB, and a simulated job on links of 25 kB/s missed its deadline. They now exchange the bases.
 Mates whose order differs, as after filtering each file by itself, are not found.

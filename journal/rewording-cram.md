@@ -16,5 +16,6 @@ unmapped bases, and a packed block with 256 values. It also hides whether a slic
 
 - Empty blocks were first put in front of a slice's own, for the later to replace them. But the library takes the *first* block with the id of an embedded reference.
 - We expected two gaps. The test of random files found the third within 30 seeds.
+- All those files were from one version. Those of samtools 1.24 showed [a fourth](bugs/cram-whose-slice-spans-no-base-is-called-damaged.md).
 
-With all three, the 1,000 files of seeds 5,000 to 5,999 from samtools 1.16 gave their exact reads and pairs.
+With the first three, the 1,000 files of seeds 5,000 to 5,999 from samtools 1.16 gave their exact reads and pairs.

@@ -20,7 +20,8 @@ const PROCESS_BYTES: u64 = 32 * MIB;
 /// then has a connection from every member.
 const BYTES_PER_MEMBER: u64 = 32 << 10;
 /// What a node keeps of each of the job's inputs, and what a leader adds to that for each node that names it.
-const BYTES_PER_INPUT: u64 = 8 << 10;
+/// A lane of mate pairs has been measured at 15 KiB.
+const BYTES_PER_INPUT: u64 = 18 << 10;
 const BYTES_PER_NAMING: u64 = 16;
 /// What a node keeps of the two replicas of each batch of its share, and sends of them to reconcile them.
 const BYTES_PER_BATCH: u64 = 2 << 10;

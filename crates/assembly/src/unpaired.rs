@@ -25,8 +25,8 @@ const LEAST_SINGLES: u64 = 2000;
 const READS_PER_SINGLE: u64 = 10;
 const WORD_BASES: usize = 32;
 const LONGEST_INSERT: usize = 1000;
-/// One word in so many is sought, which saves memory and lookups.
-const WORDS_PER_SOUGHT: u64 = 8;
+/// If there are more words, a sample of about so many is sought.
+const MOST_SOUGHT: usize = 1 << 16;
 const FILTER_SIZE: usize = 1 << 15;
 /// A row of reads is one of mates if so many fit their probes, beyond so many times those of the third best row. The second best
 /// may be the same pairs the other way round, if they are interleaved.
@@ -47,13 +47,13 @@ pub(crate) fn find_mates(context: &Context, graph: &UnitigGraph) -> Result<Optio
     if context.options.single || context.options.unitigs || reads.ordinary().singles < least_singles {
         return Ok(None);
     }
-    let sought = words_of_mates(context, graph, &probes(context)?)?;
+    let (sought, one_in) = words_of_mates(context, graph, &probes(context)?)?;
     let searched = reads.share.iter().copied().filter(|&number| reads.lengths[reads.lane_of(number)].singles > 0);
     let searched = Vec::from_iter(searched);
     context.progress.expect(searched.len());
     let own = team.map(searched, |number| {
         context.progress.advance();
-        Ok(best_rows(&reads.store.get(number)?, reads.lane_of(number), &sought))
+        Ok(best_rows(&reads.store.get(number)?, reads.lane_of(number), &sought, one_in))
     })?;
     let rows = team.all_reduce(own.into_iter().fold(Rows::new(), merge), merge)?;
     Ok(rows.iter().find_map(|(&probed, rows)| {
@@ -84,8 +84,9 @@ fn probes(context: &Context) -> Result<Vec<Word>> {
     gather(context, own.concat())
 }
 
-/// The words that face a probe in its unitig, within an insert's length. A probe counts in its first place only.
-fn words_of_mates(context: &Context, graph: &UnitigGraph, probes: &[Word]) -> Result<Vec<Word>> {
+/// The words that face a probe in its unitig, within an insert's length. A probe counts in its first place only. It gives one
+/// word in so many, and that number.
+fn words_of_mates(context: &Context, graph: &UnitigGraph, probes: &[Word]) -> Result<(Vec<Word>, usize)> {
     let (mut filter, slot) = (vec![false; FILTER_SIZE], |word: u64| mix(word) as usize % FILTER_SIZE);
     for &(word, ..) in probes {
         (filter[slot(word)], filter[slot(reverse_complement_word(word))]) = (true, true);
@@ -126,21 +127,22 @@ fn words_of_mates(context: &Context, graph: &UnitigGraph, probes: &[Word]) -> Re
         Ok((lane, probe, len, Vec::from_iter(packed)))
     })?;
     // The bases are a sixth of the size of their words, so they travel in their place.
-    let mut sought = Vec::new();
-    for (lane, probe, len, packed) in gather(context, own)? {
+    let (all, mut sought) = (gather(context, own)?, Vec::new());
+    let one_in = all.iter().map(|&(_, _, len, _)| len).sum::<usize>().div_ceil(MOST_SOUGHT).next_power_of_two();
+    for (lane, probe, len, packed) in all {
         let sequence = Sequence::take_bases(&mut &packed[..], len);
         let words = (0..=len - WORD_BASES).map(|at| reverse_complement_word(sequence.window(at as isize)));
-        sought.extend(words.filter(|&word| is_sought(word)).map(|word| (word, lane, probe)));
+        sought.extend(words.filter(|&word| is_sought(word, one_in)).map(|word| (word, lane, probe)));
     }
     sought.sort_unstable();
     sought.dedup();
-    Ok(sought)
+    Ok((sought, one_in))
 }
 
-fn best_rows(batch: &Batch, lane: usize, sought: &[Word]) -> Rows {
+fn best_rows(batch: &Batch, lane: usize, sought: &[Word], one_in: usize) -> Rows {
     // For each probed lane, the reads that fit in the row that ends at each place.
     let mut fits = BTreeMap::<u32, Vec<usize>>::new();
-    for (place, word) in first_words(batch).filter(|&(_, word)| is_sought(word)) {
+    for (place, word) in first_words(batch).filter(|&(_, word)| is_sought(word, one_in)) {
         for &(_, probed, probe) in with_word(sought, word) {
             let rows = fits.entry(probed).or_insert_with(|| vec![0; batch.read_count() as usize + PROBES]);
             rows[place + PROBES - probe as usize] += 1;
@@ -169,8 +171,8 @@ fn first_words(batch: &Batch) -> impl Iterator<Item = (usize, u64)> {
     singles.filter(|(_, read)| read.len() >= WORD_BASES).map(|(place, read)| (place, read.first_word()))
 }
 
-fn is_sought(word: u64) -> bool {
-    mix(word) % WORDS_PER_SOUGHT == 1
+fn is_sought(word: u64, one_in: usize) -> bool {
+    mix(word) as usize & (one_in - 1) == 0
 }
 
 fn with_word(sorted: &[Word], word: u64) -> impl Iterator<Item = &Word> {

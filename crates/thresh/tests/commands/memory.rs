@@ -540,3 +540,29 @@ fn sorted_cram_whose_slice_spans_many_long_sequences_is_read_in_the_least_memory
     let job = "--unitigs -k 31 --min-count 1 --cram-reference genome.fa reads.cram";
     assert_least_is_kept(&sandbox, "--nodes 1 --threads 1", job);
 }
+
+#[test]
+fn two_thousand_lanes_of_mate_pairs_keep_within_the_least_memory() {
+    let (sandbox, rng) = (Sandbox::new(), &mut fastrand::Rng::with_seed(1));
+    let genome = random_letters(rng, 200_000);
+    let turned = crate::common::reverse_complement(&genome);
+    let mut list = String::new();
+    for lane in 0..2000 {
+        let (pairs, distances) = if lane == 0 { (20_000, 250..350) } else { (520, -10_000..-6000) };
+        let pair = |number| {
+            let start = rng.usize(10_000..199_000);
+            let of_mate = genome.len() - start.strict_add_signed(rng.isize(distances.clone())) - 50;
+            let record = |letters: &str| format!(">r{number}x\n{}\n", &letters[..50]);
+            (record(&genome[start..]), record(&turned[of_mate..]))
+        };
+        let (firsts, seconds): (String, String) = (0..pairs).map(pair).unzip();
+        for (name, text) in [(format!("L{lane}_R1.fa"), firsts), (format!("L{lane}_R2.fa"), seconds)] {
+            sandbox.write(&name, text);
+            list += &(name + "\n");
+        }
+    }
+    sandbox.write("list", list);
+    let mebibytes = needed(&sandbox.fail(&format!("assemble -o out {TEAM} --memory 8M --list list")));
+    sandbox.run(&format!("assemble -o out {TEAM} --memory {mebibytes}M --list list"));
+    assert!(peaks(&sandbox).iter().all(|peak| 3 * peak <= mebibytes << 20), "{:?} of {mebibytes}M", peaks(&sandbox));
+}

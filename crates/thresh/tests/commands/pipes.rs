@@ -112,3 +112,25 @@ fn index_reads_in_a_pipe_are_no_mates() {
         assert_refused(&run_after(&sandbox, "cat umis.fa", &format!("{command} -1 reads.fq -2 -")), "an index");
     }
 }
+
+/// This needs Linux 6.15.
+#[test]
+fn a_writer_that_its_parent_has_collected_is_still_known_to_have_failed() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(8000));
+    let (reader, pipe) = std::io::pipe().unwrap();
+    let mut writer = Command::new("cat")
+        .args(["reads.fq", "-"])
+        .current_dir(sandbox.path(""))
+        .stdin(Stdio::piped())
+        .stdout(pipe)
+        .spawn()
+        .unwrap();
+    let mut job = sandbox.spawn(sandbox.command("reference -k 21 -t 1 -o out -").stdin(reader));
+    // Once the writer has come to these reads, thresh has found it. The pipe then stays open until it is gone.
+    writer.stdin.as_mut().unwrap().write_all(&vec![b'\n'; 2 << 20]).unwrap();
+    let pipe = std::fs::File::options().write(true).open(format!("/proc/{}/fd/1", writer.id())).unwrap();
+    writer.kill().and_then(|()| writer.wait()).unwrap();
+    drop(pipe);
+    assert!(job.0.wait().unwrap().code() == Some(1) && sandbox.logs().contains("`cat`, has failed"));
+}
