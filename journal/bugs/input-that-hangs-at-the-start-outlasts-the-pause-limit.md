@@ -7,6 +7,7 @@
 **Cause.** The starts of the inputs were read before any deadline ran.
 
 **Fix.** The watchdog of [the state folder](hung-state-folder-hangs-the-start.md) minds each first look at an input too. Each gets `--pause-limit`, and at least 10 s. The command then names the file, and exits with 75.
+An independent tester, a model, found that the file of `--list` had been missed, since it is read before the command line is parsed to its end.
 
 **Test.** `an_input_that_hangs_as_the_job_starts_is_given_up`, for a local job, `--peers` and `srun`.
 

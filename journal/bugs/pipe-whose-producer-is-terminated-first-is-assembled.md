@@ -12,7 +12,10 @@ reads can be supplied again. A pipe must have a record, however it is compressed
 
 **Test.** `no_command_takes_a_pipe_whose_writer_has_failed_between_two_records`, `a_compressed_pipe_without_reads_is_no_lane_though_such_a_file_is`.
 
-**Cost.** One look through `/proc` for each pipe, and 0.2 s at its end if the writer goes on running. A writer that is killed on purpose, as `tail -f` is, needs `| cat` after it.
+**Cost.** Two looks through `/proc` for each pipe, and 10 s at its end if the writer goes on running and has not started thresh. A writer that is killed on purpose, as `tail -f` is, needs `| cat` after it.
+
+**Independent check.** A tester, a model, got past the first form twice. A Python filter closed its pipe and took longer to exit than the 0.2 s that it was given, and a piped `--list` or sheet was not watched at all.
+Both are mended, and the second has `a_list_whose_writer_has_failed_is_refused`.
 
 **What is left.** The system says nothing of a writer on another host, of another user or outside a container, and before Linux 6.15 nothing once a shell has collected it. Nor does a failure further up the pipeline show.
 `head -n 4000 reads.fq | cat` and a producer that is killed after 4,000 lines before that `cat` then give the same bytes, end and status, and only the second is to be refused.

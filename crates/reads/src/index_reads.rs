@@ -1,16 +1,18 @@
 //! Tells index reads and UMIs from mates by their lengths, since all reads of a spot have one name.
 
+use std::ops::Range;
+
 use crate::batch::Batch;
 use crate::error::MateError;
 use crate::mates::FileStart;
 
 /// An index, a UMI or a cell's barcode has at most this many letters.
 pub const LONGEST_INDEX: u64 = 30;
-/// A second read that has failed after so many cycles is still of use as a mate.
-const SHORTEST_MATE: u64 = 24;
-/// A spot has at most two mates and two indexes.
-const READS_PER_SPOT: usize = 4;
-const TELLING_SPOTS: usize = 4;
+/// Those of an index among pairs. A shorter read is what a trimmer has left, and a longer one is still of use as a mate.
+const LENGTHS_IN_PAIRS: Range<u64> = 4..24;
+const TELLING_PAIRS: usize = 16;
+/// In spots of four reads, each index is in half of the pairs, unless some spots lack a read.
+const LEAST_PERCENT: usize = 40;
 
 /// Whether some reads are index reads or UMIs. It takes their least and greatest length, and those of each read of their `run`.
 ///
@@ -25,15 +27,18 @@ impl Batch {
     /// Fails if this, the first batch of a lane, pairs reads with their index reads.
     pub fn ensure_no_index(&self) -> Result<(), MateError> {
         let lengths = Vec::from_iter(self.packed_reads().take(FileStart::READS).map(|read| read.len() as u64));
-        if !self.is_paired() || lengths.len() < TELLING_SPOTS * READS_PER_SPOT {
+        let pairs = Vec::from_iter(lengths.as_chunks().0.iter().map(|&[a, b]| [a.min(b), a.max(b)]));
+        if !self.is_paired() || pairs.len() < TELLING_PAIRS {
             return Ok(());
         }
-        let range_at = |place: usize| {
-            let alike = lengths[place..].iter().step_by(READS_PER_SPOT);
-            alike.fold([u64::MAX, 0], |[least, most], &length| [least.min(length), most.max(length)])
+        let with_index = |letters: u64| {
+            pairs
+                .iter()
+                .filter(|&&[shorter, longer]| shorter == letters && is_index([shorter; 2], [[longer; 2]]))
+                .count()
         };
-        let index = (0..READS_PER_SPOT)
-            .find(|&place| lengths[place] < SHORTEST_MATE && is_index(range_at(place), [range_at(place ^ 1)]));
-        index.map_or(Ok(()), |place| Err(MateError::Index { letters: lengths[place] }))
+        let index =
+            LENGTHS_IN_PAIRS.into_iter().find(|&letters| 100 * with_index(letters) >= LEAST_PERCENT * pairs.len());
+        index.map_or(Ok(()), |letters| Err(MateError::Index { letters }))
     }
 }

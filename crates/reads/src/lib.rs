@@ -83,4 +83,5 @@ pub use read::{PackedRead, PackedReads};
 pub use sound_file::SoundFile;
 pub use stamp::{Stamp, Stamper};
 pub use stream::{for_each_batch, for_each_batch_of, for_each_record, for_each_record_digest, for_each_record_of};
+pub use stream_file::StreamFile;
 pub use summary::Summary;

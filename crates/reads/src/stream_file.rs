@@ -13,7 +13,7 @@ const POLL: Duration = Duration::from_millis(1);
 
 /// A regular file gives no byte once it has changed, so what it gives is never a mixture of two versions. A pipe gives an
 /// error in place of its end if its writer has failed.
-pub(crate) struct StreamFile {
+pub struct StreamFile {
     file: File,
     /// Only a regular file has one.
     stamp: Option<Stamp>,
@@ -23,6 +23,7 @@ pub(crate) struct StreamFile {
 }
 
 impl StreamFile {
+    /// Takes an open file or pipe.
     pub fn new(file: File) -> io::Result<Self> {
         let stamp = Some(file.metadata()?).filter(Metadata::is_file).map(Stamp::from_metadata);
         Ok(Self { is_pipe: file.metadata()?.file_type().is_fifo(), file, stamp, writers: None })

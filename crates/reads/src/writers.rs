@@ -1,6 +1,6 @@
 //! Learns from the system whether the programs that wrote a pipe have failed. The pipe itself ends alike either way.
 //!
-//! Writers are found in `/proc`, so they must be this user's, on this host, and still running when the first bytes come. One that
+//! Writers are found in `/proc`, so they must be this user's, on this host, and still running when reading begins. One that
 //! has more to write than a pipe holds is. Linux tells how a process has ended until its parent has asked, and from 6.15 on also later.
 
 use std::collections::BTreeMap;
@@ -15,8 +15,8 @@ use std::process::ExitStatus;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
-/// A program may close its output just before it exits. One that runs for longer than this has closed it on purpose.
-const TIME_TO_EXIT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+/// A program may close its output, and then take seconds to exit. One that runs for longer than this has closed it on purpose.
+const TIME_TO_EXIT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
 /// The numbers of two fields of `/proc/PID/stat`.
 const PARENT: usize = 4;
 const EXIT_STATUS: usize = 52;
@@ -31,9 +31,14 @@ struct Writer {
 }
 
 impl Writers {
-    /// Waits until a pipe has bytes or has ended, and looks who has it open.
+    /// Waits until a pipe has bytes or has ended, and looks who has it open. The writer of a short text may be seen only before that.
     pub fn of(pipe: &File) -> Self {
+        let before = Self::at_present(pipe);
         await_readable(pipe, None);
+        Some(Self::at_present(pipe)).filter(|it| !it.0.is_empty()).unwrap_or(before)
+    }
+
+    fn at_present(pipe: &File) -> Self {
         let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self(Vec::new()) };
         let pids = entries("/proc".as_ref()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         let parents =
@@ -67,7 +72,11 @@ impl Writer {
 
     /// How it has ended, as far as the system tells. One that still runs shows as a success.
     fn end(&self) -> Option<ExitStatus> {
-        await_readable(&self.descriptor, Some(&TIME_TO_EXIT));
+        // A process that has started this one is likely to be waiting for it.
+        if std::iter::successors(Some(std::process::id() as i32), |&pid| field(pid, PARENT)).all(|pid| pid != self.pid)
+        {
+            await_readable(&self.descriptor, Some(&TIME_TO_EXIT));
+        }
         let while_listed = field(self.pid, EXIT_STATUS);
         self.status_once_gone().or(while_listed).map(ExitStatus::from_raw)
     }

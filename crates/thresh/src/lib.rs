@@ -174,6 +174,7 @@ enum Command {
 
 /// Parses a command line, or ends the process. The parser's coloured messages quote arguments as they are.
 fn parse(args: Vec<OsString>) -> Cli {
+    pause_limit_in(&args).into_iter().for_each(look::Look::limit_inputs);
     let matches = ignoring_empty_variables(Cli::command()).try_get_matches_from(&args);
     matches.and_then(|matches| Cli::from_arg_matches(&matches)).unwrap_or_else(|error| {
         let cause = std::error::Error::source(&error).map(|it| it.to_string().into());
@@ -185,6 +186,14 @@ fn parse(args: Vec<OsString>) -> Cli {
         let _ = writeln!(std::io::stderr(), "{}", log::without_controls(&line));
         std::process::exit(error.exit_code())
     })
+}
+
+/// A `--list` is read while the command line is parsed, and may hang. So its limit is found first, without reading it.
+fn pause_limit_in(args: &[OsString]) -> Option<u64> {
+    let unread =
+        |arg: clap::Arg| if arg.get_id() == "list" { arg.value_parser(clap::value_parser!(OsString)) } else { arg };
+    let command = ignoring_empty_variables(Cli::command()).mut_subcommands(|it| it.mut_args(unread));
+    command.try_get_matches_from(args).ok()?.subcommand()?.1.try_get_one("pause_limit").ok()?.copied()
 }
 
 /// Pipelines often export a variable that has no value, and mean none by it.
@@ -246,7 +255,6 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
 
 fn run_job(job: &args::Job, log: Level, hook: PlatformHook) -> Result<()> {
     job.assembly.use_cram_reference();
-    look::Look::limit_inputs(job.cluster.pause_limit);
     inputs::check_assemblies(job)?;
     match slurm_step::Step::current() {
         _ if job.cluster.peers.is_some() => peers::run(job, hook),

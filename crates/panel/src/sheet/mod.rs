@@ -48,7 +48,8 @@ pub(crate) struct Entry {
 pub(crate) fn read(sheet: &Path) -> Result<(Vec<Entry>, ListFile), Refusal> {
     let (place, mut bytes) = (sheet.display(), Vec::new());
     let list = thresh_reads::open_file(sheet)
-        .and_then(|file| (&file).take(MOST_SHEET_BYTES + 1).read_to_end(&mut bytes).and_then(|_| ListFile::of(&file)))
+        .and_then(|file| Ok((ListFile::of(&file)?, thresh_reads::StreamFile::new(file)?)))
+        .and_then(|(list, text)| text.take(MOST_SHEET_BYTES + 1).read_to_end(&mut bytes).map(|_| list))
         .map_err(|error| format!("cannot read {place}: {error}; check the path"))?;
     Ok((entries(&bytes, is_path).map_err(|flaw| format!("{place}{flaw}"))?, list))
 }

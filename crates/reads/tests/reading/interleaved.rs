@@ -62,6 +62,7 @@ fn index_reads_are_not_taken_for_mates_in_any_format() {
     };
     for lengths in [&[150, 8, 8, 150][..], &[8, 100, 100, 10], &[150, 8]] {
         assert_refused(spots(lengths), "an index");
+        assert_refused(spots(lengths).take(43).chain(spots(lengths).skip(44)), "an index");
     }
     for lengths in [&[150, 24][..], &[25, 25], &[100, 100, 8, 8]] {
         assert!(read_each_way(spots(lengths)).iter().all(Result::is_ok), "{lengths:?}");

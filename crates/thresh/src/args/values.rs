@@ -11,6 +11,8 @@ use thresh_dna::{GREATEST_K, LEAST_K, all_ks};
 use thresh_files::ListFile;
 use thresh_rules::Haplotypes;
 
+use crate::look::Look;
+
 /// The address that is listed for a node that was never started. Connections to it are refused at once.
 pub const NOWHERE: &str = "127.0.0.1:0";
 
@@ -25,8 +27,9 @@ pub struct List(pub Vec<PathBuf>);
 /// Reads a list of paths. That is done once, with the command line, since the list may come from a pipe.
 pub fn read_list(list: PathBuf) -> Result<List, String> {
     let list = crate::lanes::absolute(&list).unwrap_or(list);
+    let _look = Look::at_input(&list).filter(|_| thresh_reads::is_regular_file(&list));
     let read = |file: File| {
-        let (guard, text) = (ListFile::of(&file)?, io::read_to_string(file)?);
+        let (guard, text) = (ListFile::of(&file)?, io::read_to_string(thresh_reads::StreamFile::new(file)?)?);
         let text = text.trim_start_matches('\u{feff}');
         let lines = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
         let paths = Vec::from_iter(lines.map(PathBuf::from));

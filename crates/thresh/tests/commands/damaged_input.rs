@@ -222,6 +222,7 @@ fn an_input_that_hangs_as_the_job_starts_is_given_up() {
     let mut cases = [
         ("a_R1.fq", sandbox.command(&args(JOBS[0], "assembled"))),
         ("a_R1.fq", sandbox.command(&args(JOBS[1], "unitigs"))),
+        ("line", sandbox.command(&args("count --list line", "listed"))),
         ("assembly.fa", sandbox.command(&args(JOBS[3], "judged"))),
         ("other.fq", sandbox.command(&args(&format!("assemble -t 1 {peers} -1 second.fq -2 other.fq"), "peer"))),
         ("a_R1.fq", sandbox.tasks(0, &[0], &args("count -t 1", "task")).remove(0)),
@@ -231,7 +232,7 @@ fn an_input_that_hangs_as_the_job_starts_is_given_up() {
     });
     let mut jobs = Vec::from_iter(jobs);
     until("all give up", || jobs.iter_mut().all(|job| job.0.try_wait().unwrap().is_some()));
-    assert_eq!(codes(jobs), [75; 5]);
+    assert_eq!(codes(jobs), [75; 6]);
     assert!(cases.iter().all(|(file, _)| sandbox.logs().contains(&format!("{file} for 10s"))));
 }
 

@@ -41,7 +41,7 @@ fn no_command_takes_a_pipe_whose_writer_has_failed_between_two_records() {
     sandbox.write("reads.fq", reads(8000));
     let mut job = start_job(&sandbox, "1M");
     for command in [&format!("{COUNT} -o counted -"), "reference -k 21 -t 1 -o assembled -", &format!("{SUBMIT} -")] {
-        for end in ["exit 3", "kill -TERM $$", "kill -KILL $$"] {
+        for end in ["exit 3", "kill -TERM $$", "kill -KILL $$", "exec >&-; sleep 1; exit 3"] {
             assert_refused(&run_after(&sandbox, &format!("cat reads.fq; {end}"), command), "`sh`, has failed");
         }
         assert!(run_after(&sandbox, "cat reads.fq missing.fq || true", command).status.success(), "{command}");
@@ -133,4 +133,13 @@ fn a_writer_that_its_parent_has_collected_is_still_known_to_have_failed() {
     writer.kill().and_then(|()| writer.wait()).unwrap();
     drop(pipe);
     assert!(job.0.wait().unwrap().code() == Some(1) && sandbox.logs().contains("`cat`, has failed"));
+}
+
+#[test]
+fn a_list_whose_writer_has_failed_is_refused() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(400));
+    sandbox.write("list", "reads.fq".to_owned() + &"\n".repeat(2 << 20));
+    let output = run_after(&sandbox, "cat list; exit 3", &format!("{COUNT} -o out --list -"));
+    assert!(output.status.code() == Some(2) && String::from_utf8_lossy(&output.stderr).contains("`sh`, has failed"));
 }

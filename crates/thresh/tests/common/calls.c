@@ -12,7 +12,7 @@
 //   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
 //   UNREADABLE  no read at an offset succeeds in the file with this path
-//   READS_HANG  if this is set too, those reads never return
+//   READS_HANG  if this is set too, no read of that file ever returns
 //   HUNG        no folder whose path contains this is ever listed
 //   CACHED      a look at a path that ends in this shows the file `CACHED.before`, as NFS shows attributes that it has cached
 //   MOUNTS      a file that is read in place of /proc/self/mountinfo
@@ -129,6 +129,7 @@ ssize_t read(int file, void *bytes, size_t count) {
     static typeof(read) *real;
     static atomic_long reads;
     if (!real) real = REAL(read);
+    while (getenv("READS_HANG") && has_ending(file, getenv("UNREADABLE"))) pause();
     if (getenv("MOUNTS") && has_ending(file, "/mountinfo")) dup2(open(getenv("MOUNTS"), O_RDONLY | O_CLOEXEC), file);
     if (!has_ending(file, getenv("STALE")) || reads++ >= 20) return real(file, bytes, count);
     errno = ESTALE;
