@@ -86,7 +86,7 @@ impl Folder {
             place.push("..");
             let below = std::mem::replace(&mut found, place.metadata()?);
             if inode_of(&below) == inode_of(&found) {
-                return Ok(true);
+                return Ok(!crate::Mount::at(&self.locate(".")).is_some_and(|it| it.admits_one_user()));
             }
             is_closed = crate::rights::admits_only_this_user(&place)?;
         }

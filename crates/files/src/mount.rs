@@ -52,6 +52,11 @@ impl Mount {
         LOCAL_KINDS.contains(&&*self.kind) || option("addr=").is_some_and(|it| Some(it) == option("clientaddr="))
     }
 
+    /// Whether the system keeps all out but the user who has mounted it, whatever modes it shows.
+    pub(crate) fn admits_one_user(&self) -> bool {
+        self.kind.starts_with("fuse") && !self.options.split(',').any(|it| it == "allow_other")
+    }
+
     /// Whether the time of change that it gives may be only the time of modification, which any program can set.
     pub fn may_lack_time_of_change(&self) -> bool {
         KINDS_WITHOUT_TIME_OF_CHANGE.contains(&&*self.kind)
@@ -79,6 +84,13 @@ mod tests {
         };
         assert_eq!([1, 2].map(|it| seen_from(it).is_on_this_machine()), [true, false]);
         assert_eq!(seen_from(1).name(), seen_from(2).name());
+    }
+
+    #[test]
+    fn a_mount_of_fuse_admits_one_user_unless_it_allows_others() {
+        let mounts = ["fuse.rclone b: rw,user_id=7", "fuseblk /dev/a rw,user_id=0,allow_other", "cifs //a/b rw"];
+        let admits_one = |it| Mount::parse(&format!("9 1 0:1 / /a rw - {it}"), 1).unwrap().admits_one_user();
+        assert_eq!(mounts.map(admits_one), [true, false, false]);
     }
 
     #[test]
