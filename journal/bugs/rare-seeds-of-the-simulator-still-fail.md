@@ -15,27 +15,35 @@
 | 27043526, 43015128 | A sound host was recorded as lost | A mute leader gave it up, and the job paused. The fault was recorded when the job went on, though the host was back by then | A leader that had lost every other host records only that the two were out of touch |
 | 27048084, 42001982 | A restarted job stayed paused | It [waited for a crawling disk](restart-waits-for-a-crawling-disk.md) | The judge was wrong |
 | 27048289 | Two nodes worked on after the third had finished alone | Only a minority looked for a success in OUT | Every short team looks, and takes a result that has appeared in its own epoch |
+| 27002124, 43032206, 43038586 | The job succeeded, but other nodes asked for a retry | [Only the client reached them](stop-leaves-cut-off-nodes-to-ask-for-a-retry.md) | It tells them |
+| 27037980 | A sound host was left out | [A mute leader went on with the first that returned](mute-leader-goes-on-without-a-sound-host.md) | It waits for the rest |
+| 43001059 | A sound host was left out | [The end of a link that had failed by itself was spared](sound-end-of-a-link-goes-in-place-of-a-failed-one.md) | That end goes |
+| 13005999 | A serving job made no progress | [It left out a slow node that it needed](slow-node-is-left-out-though-the-rest-lack-a-majority.md) | That node stays |
+| 43014881 | The simulator hung | [A lock was held during a read](epoch-waits-for-a-read-that-hangs-in-the-background.md) | The lock is gone |
+| 51001357, 51003419, 51015309 | A client got no answer from a job that rightly asked for `--gone` | Most hosts were replaced before they had begun their program. The simulated user counted only those that had, and gave no word | The simulator was wrong. Its user also counts half of all nodes |
 
 ## Open
 
 | Seeds | What happens | Cause |
 |---|---|---|
-| 27002124, 27016491, 31008017, 12010009 | The job succeeds, but other nodes fail | The first member of a serving team of two is cut off for good, serves alone and is stopped. The others [cannot learn of that](cut-off-node-asks-for-a-retry-that-cannot-work.md) from it |
-| 27037980 | A sound host is recorded as lost | A mute leader gives it up. Once that is heard again, it probably forms a team with a third host before the other has found it |
-| 41031448 | The job succeeds, but a node is refused as left over | Seven of nine nodes lose their disks while the other two are paused, and draw a new job of the same files |
+| 12010009, 27016491 | The job succeeds, but other nodes fail with "stopped by a client" | The first member of a serving team of two is cut off for good, and serves alone. A stop [reaches the paused side too](stop-leaves-cut-off-nodes-to-ask-for-a-retry.md) |
+| 43044360, 13013252, 9020060 | A peer exits with 1, though a retry could work | It [misses the crash of the others](cut-off-node-asks-for-a-retry-that-cannot-work.md). `a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry` scripts that |
+| 51017370 | A client gets no answer for 34 s | Four of six nodes have moved. It finds relays for three of them, and none for the fourth. By reading, each try makes one search among three nodes, and the tries grow longer. No fix was tried |
+| 41031448 | The job succeeds, but a node is refused as left over | Seven of nine nodes lose their disks while the other two are paused, and [draw a new job](node-is-refused-by-a-job-that-was-drawn-anew.md) of the same files |
 | 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
 | 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |
 | 31100617, 31100859 | A lossy host is left out after 11 and 15 s, where 10 are allowed | One of its links is given a new connection first |
 | 31100833, 31100821, 31100892 | A host that has recovered is not back within a minute | In the first, it had been left out three times, and its quarantine had grown. The others were not traced |
 
-Six older seeds, and 27043526, pass now. Nothing shows that they were mended, since any change of timing can do that. Four of them could not be traced any more:
+These pass now, which any change of timing can bring about. Each still fails on a build of the commit that recorded it, and its log was read there. No script shows their causes yet.
 
-| Seed | What happened |
-|---|---|
-| 12011829 | A host that had no fault was left out as slow |
-| 13005999 | One of four nodes had a full disk, and another a slow one. The job took each back in turn |
-| 13023633 | Four nodes were lost as the job published. One of the rest learnt of no success |
-| 13025370 | A paused serving job was stopped, and a node without a shared OUT failed with "stopped by a client" |
+| Seed | Build | What the log shows |
+|---|---|---|
+| 12011829 | `4cac39f0` | A sound host runs up a debt for its network, from 9 s after another's lossy link was mended, and is left out. Why its links were slow was not found |
+| 13023633 | `50273b9b` | Four of six nodes are lost just after the job has published. One survivor succeeds, and the other, which has an OUT of its own, is never told |
+| 13025370, 43040156 | `50273b9b`, `773817d8` | A serving job loses its majority as it is being stopped. The paused job takes a stop as one without contigs, and a node exits with 1 |
+| 43003273 | `773817d8` | A deaf node with an OUT of its own founds a group alone, gives up the others, and only then begins its pause limit, 42 s after the success. The judge allows 40 |
+| 43049845 | `773817d8` | A client is told that the job has no such stream. It began while every disk was full, and all nodes were then killed, so it probably knew the stream of a job that no disk had saved |
 
 ## Fresh seeds
 
@@ -49,19 +57,14 @@ So fresh seeds show no gain. The causes that were mended are too rare for sweeps
 After the last fixes, 1 of the 5,500 from 41030000 failed: 41031448, which fails without them too. They were 2,500 with random faults, 1,500 with racks, 1,000 with pairs and 500 series of jobs.
 
 At `c709326c`, 9 of the 50,000 from 43000000 failed, none with a wrong result. They were 26,000 with random faults, 10,000 with pairs, 7,000 with faults among the pairs, 2,000 with mate pairs, 3,000 evaluations and 2,000 series of jobs.
-Only the last below was traced.
+All nine are in the tables above.
 
-| Seeds | What happens |
-|---|---|
-| 43001059, 43015128 | A host that had no fault is left out |
-| 43003273 | The job succeeds, and a node does not exit |
-| 43032206, 43038586 | The job succeeds, and a node fails |
-| 43040156, 43044360 | A node fails for a reason that the judge does not allow |
-| 43049845 | A client is told that the job has no such stream, though nothing is lost |
-| 43014881 | The simulator itself hung. `retry_unreadable` waited for a lock that `watch_gaps` held while it read, and the simulator runs both on one thread. Mended: that lock is gone, and the seed is in `a_seed_that_once_hung_on_a_lock_of_the_store_passes`, though its timing has changed too |
+On a draft of `d96e1bfa`, 22 of the 19,700 from 51000000 failed. Four are above. In 18 a batch stayed on one node. The two of those that were read had a single host, where the draft made no copies without a team.
+With the fixes above, 2 of the 8,000 from 52000000 failed: 52001564, 52007292. In 52001564, with racks, a batch stays on one node though all nine are sound. That is open, and untraced.
 
-**Test.** `rare_seeds_are_expected_to_fail`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
+**Test.** `rare_seeds_are_expected_to_fail`, the scripts in `rare_causes.rs`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes was at first only named at the end of a run. That failed no test, since any change of timing can bring it about.
 
 **Races.** `expect_failure` now fails if its seed passes, unless the seed is among `RACES`. Eleven were put there at `4d8eec97`. Six more passed after the store and the stop were mended: 21000178, 27016491, 27048289, 31004231, 43003273 and 43049845.
-Those six must now go on passing. None of the 17 has been traced, so a pass may show only that the timing has changed.
+Those six must now go on passing.
+A seed replays exactly on the commit that recorded it, and that builds in about three minutes with the project's own crates unoptimised. So no seed is ever too old to trace.

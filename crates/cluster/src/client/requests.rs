@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::retries::{ClientError, Retries};
 use super::routes::Routes;
@@ -29,6 +29,8 @@ pub(super) const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
 /// does, it asks twice as many.
 const SKIPPED_AT_ONCE: usize = 64;
 const MOST_SKIPPED_AT_ONCE: usize = 512;
+/// A job ends a moment after it has acknowledged a stop. The client asks this often whether it has.
+const OUTCOME_POLL: Duration = Duration::from_millis(20);
 
 pub(super) const OTHER_JOB: &str =
     "the job has ended, and another of the same name may have other counts; give each job its own name";
@@ -94,6 +96,32 @@ impl Client {
 
     /// Ends the job. It succeeds if it has published its contigs, and fails if not.
     pub async fn stop(&self) -> Result<(), ClientError> {
+        self.have_stop_acknowledged().await?;
+        let _ = timeout(LEAST_LINK_TIMEOUT, self.pass_on_success(self.contact.load(Relaxed))).await;
+        Ok(())
+    }
+
+    /// Tells the nodes that this `leader` does not hear that the job has succeeded, if it has. They may be cut off from it and
+    /// not from this client, and would otherwise wait for the pause limit and then ask for a retry.
+    async fn pass_on_success(&self, leader: usize) {
+        let ask = || self.routes.call_by_known_route(QUICK_CALL_LIMIT, leader, &Request::JobUpdate);
+        while let Ok(Response::JobUpdate(update)) = ask().await {
+            let JobUpdate { job, unheard, outcome, .. } = *update;
+            match outcome {
+                None if !unheard.is_empty() => sleep(OUTCOME_POLL).await,
+                Some(Outcome::Published(success)) => {
+                    let news = Request::Succeeded { from: None, job, success };
+                    let listed = unheard.into_iter().filter(|&node| node < self.nodes);
+                    join_all(listed.map(|node| self.routes.call_anew(QUICK_CALL_LIMIT, node, &news))).await;
+                    return;
+                }
+                _ => return,
+            }
+        }
+    }
+
+    /// Leaves the leader that has acknowledged it as the contact.
+    async fn have_stop_acknowledged(&self) -> Result<(), ClientError> {
         let is_final = |answer: &Response| match answer {
             Response::Done => Some(true),
             Response::Underway => Some(false),
@@ -121,9 +149,10 @@ impl Client {
         loop {
             let answer = self.routes.call_anew(self.timeout.min(2 * LEAST_LINK_TIMEOUT), node, &Request::Stop).await;
             let is_undecided = matches!(answer, Ok(Response::Underway | Response::Later(_) | Response::Advancing(_)));
-            if !is_undecided {
-                return matches!(answer, Ok(Response::Done));
-            } else if retries.after(answer).await.is_err() {
+            if let Ok(Response::Done) = answer {
+                self.contact.store(node, Relaxed);
+                return true;
+            } else if !is_undecided || retries.after(answer).await.is_err() {
                 return false;
             }
         }

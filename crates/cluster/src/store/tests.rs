@@ -20,10 +20,10 @@ impl Network for NoNetwork {
     }
 }
 
-/// A file whose reads fail while the flag is set.
-struct Flaky(Arc<dyn File>, Arc<AtomicBool>);
+/// A file whose reads first call a function, which may fail or hang.
+struct Flaky<F>(Arc<dyn File>, F);
 
-impl File for Flaky {
+impl<F: Fn() -> io::Result<()> + Send + Sync> File for Flaky<F> {
     fn size(&self) -> io::Result<u64> {
         self.0.size()
     }
@@ -33,7 +33,7 @@ impl File for Flaky {
     }
 
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        if self.1.load(Relaxed) { Err(io::Error::from_raw_os_error(libc::EIO)) } else { self.0.read_at(offset, bytes) }
+        self.1().and_then(|()| self.0.read_at(offset, bytes))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -86,7 +86,9 @@ fn a_replica_that_cannot_be_read_for_a_while_is_listed_again_afterwards() {
     let store = open(&folder, 1);
     let digest = put(&store, 1, "ACGT");
     for replica in store.state.lock().replicas.values_mut() {
-        replica.file = Arc::new(Flaky(replica.file.clone(), is_failing.clone()));
+        let is_failing = is_failing.clone();
+        let fail = move || if is_failing.load(Relaxed) { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(()) };
+        replica.file = Arc::new(Flaky(replica.file.clone(), fail));
     }
     assert!(store.get(ID).is_err());
     store.retry_unreadable();
@@ -94,6 +96,33 @@ fn a_replica_that_cannot_be_read_for_a_while_is_listed_again_afterwards() {
 
     is_failing.store(false, Relaxed);
     store.retry_unreadable();
+    assert_eq!(store.get(ID).unwrap().digest(), digest);
+}
+
+#[tokio::test]
+async fn an_epoch_does_not_wait_for_a_read_that_hangs_in_the_background() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Arc::new(open(&folder, 1));
+    let digest = put(&store, 1, "ACGT");
+    let ((hangs, has_hung), (_release, released)) = (tokio::sync::oneshot::channel(), std::sync::mpsc::channel::<()>());
+    let first_read = Mutex::new(Some((hangs, released)));
+    let hang_once = move || {
+        let Some((hangs, released)) = first_read.lock().take() else { return Ok(()) };
+        hangs.send(()).unwrap();
+        released.recv().map_err(io::Error::other)
+    };
+    {
+        let mut state = store.state.lock();
+        let (_, replica) = state.replicas.pop_first().unwrap();
+        let gap = segment::Gap { part: 0..u64::MAX, reason: String::new(), is_batch: false };
+        state.unscanned.push((Arc::new(Flaky(replica.file, hang_once)), gap));
+    }
+    tokio::spawn(store.clone().watch_gaps());
+    has_hung.await.unwrap();
+
+    let of_epoch = store.clone();
+    let retry = tokio::task::spawn_blocking(move || of_epoch.retry_unreadable());
+    tokio::time::timeout(Duration::from_secs(60), retry).await.expect("it waits for the hung read").unwrap();
     assert_eq!(store.get(ID).unwrap().digest(), digest);
 }
 

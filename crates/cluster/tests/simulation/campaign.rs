@@ -136,7 +136,8 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     let _keys = std::hash::RandomState::new();
     fail_on_panic();
     if let Run::Scripted(name) = &how {
-        let (_, script) = scenarios::ALL.iter().find(|(other, _)| other == name).unwrap();
+        let (_, script) =
+            scenarios::ALL.iter().chain(crate::rare_causes::ALL).find(|(other, _)| other == name).unwrap();
         script().finish();
         return Verdict { digest: 0, tally: BTreeMap::new() };
     }

@@ -192,7 +192,9 @@ impl Cluster {
                 }
                 config.gone = self.said_to_be_gone.clone();
                 let could_split = self.judge.workload.streams().count() > 0 || config.spec.serve;
-                if could_split && self.judge.may_have_forgotten() {
+                // The judge knows only those members of the first team that have begun their program.
+                let may_be_half = self.judge.harmed_nodes() >= self.size.div_ceil(2).max(2);
+                if could_split && (may_be_half || self.judge.may_have_forgotten()) {
                     config.gone.extend(self.known_to_have_moved.get(&port));
                 }
                 config.finished_jobs = self.earlier_records.get(&port).cloned().unwrap_or_default();

@@ -24,6 +24,7 @@ mod lanes;
 mod needs;
 mod network;
 mod process;
+mod rare_causes;
 mod scenarios;
 mod schedule;
 mod script;
@@ -259,8 +260,7 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 }
 
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
-const RACES: &[u64] =
-    &[297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_005_999, 13_013_252, 13_023_633, 13_025_370, 31_100_260];
+const RACES: &[u64] = &[297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260];
 
 #[test]
 fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {
@@ -305,18 +305,16 @@ fn seeds_in_which_a_leader_once_never_gave_way_pass() {
 /// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
 #[test]
 fn rare_seeds_are_expected_to_fail() {
-    expect_failure(27_002_124, &Run::Random, "the job has succeeded, but node 2 fails");
-    expect_failure(27_037_980, &Run::Paired, "a host that was given no fault is left out");
+    expect_failure(51_017_370, &Run::Elastic, "node 4 has not saved a batch in time");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
     expect_failure(43_044_360, &Run::MatePairs, "promise 5: node 1 fails");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
-    expect_failure(13_005_999, &Run::GroupedShards, "no progress");
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
     expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");
 }
 
-/// Their causes are untraced, and stay open.
+/// Their causes are in journal/bugs/rare-seeds-of-the-simulator-still-fail.md, and most stay open.
 #[test]
 fn seeds_that_have_come_to_pass_still_do() {
     campaign::run_all(
@@ -340,6 +338,22 @@ fn seeds_in_which_a_restart_needs_a_crawling_disk_pass() {
 fn seeds_in_which_a_mute_leader_once_blamed_a_sound_host_pass() {
     campaign::run_all(vec![27_043_526], &Run::AimedAtPairs);
     campaign::run_all(vec![43_015_128], &Run::Random);
+    campaign::run_all(vec![27_037_980], &Run::Paired);
+}
+
+#[test]
+fn a_seed_in_which_a_failed_leader_once_outlasted_a_sound_host_passes() {
+    campaign::run_all(vec![43_001_059], &Run::Random);
+}
+
+#[test]
+fn a_seed_that_once_took_two_sick_nodes_back_in_turn_passes() {
+    campaign::run_all(vec![13_005_999], &Run::GroupedShards);
+}
+
+#[test]
+fn seeds_in_which_most_hosts_are_replaced_as_the_first_team_begins_pass() {
+    campaign::run_all(vec![51_001_357, 51_003_419, 51_015_309], &Run::Elastic);
 }
 
 #[test]
@@ -365,7 +379,8 @@ fn seeds_that_once_drew_a_second_job_pass() {
 
 #[test]
 fn seeds_that_once_failed_a_node_of_a_job_that_succeeded_pass() {
-    campaign::run_all(vec![7_020_462, 7_072_440], &Run::Random);
+    campaign::run_all(vec![7_020_462, 7_072_440, 27_002_124], &Run::Random);
+    campaign::run_all(vec![43_038_586], &Run::AimedAtPairs);
 }
 
 #[test]

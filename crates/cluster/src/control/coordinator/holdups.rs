@@ -14,6 +14,7 @@ use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use super::slow_links::SlowLinks;
+use super::succession::{Lack, right_to_go_on};
 use crate::protocol::job_state::{Link, link};
 use crate::protocol::messages::{Phase, Report, State};
 use crate::protocol::view::least_link_timeout;
@@ -172,7 +173,9 @@ impl Holdups {
         let hosts = |nodes: BTreeSet<&usize>| roster.redundancy(|node| nodes.contains(&node)).hosts;
         let would_cost_copy =
             || roster.manifest().has_open_stream() && hosts(others().collect()) < hosts(ready.iter().collect());
-        if !sick.is_empty() && rest.len() >= 2 && !would_pause && !would_cost_copy() {
+        let is_other = |node| ready.contains(&node) && !sick.contains_key(&node);
+        let would_lack_majority = || right_to_go_on(roster, roster.manifest(), is_other) == Err(Lack::Majority);
+        if !sick.is_empty() && rest.len() >= 2 && !would_pause && !would_cost_copy() && !would_lack_majority() {
             self.is_evicting = true;
             orders.extend(sick.into_iter().map(|(node, complaint)| Order::Evict(node, complaint, Some(cost))));
         }

@@ -150,14 +150,15 @@ impl Links {
             };
             guilty.extend(last_lost.filter(|it| explains_all(it) && !view.suppliers.contains(it)).map(|it| (it, it)));
         }
-        // A host whose other links have been complained of too is the likelier end.
+        // The likelier end is one that has also failed by itself, or else a host whose other links have been complained of too.
         let mut doubts = BTreeMap::<_, usize>::new();
         (self.doubts.keys().chain(others.iter().filter(|it| !self.doubts.contains_key(it))))
             .flat_map(|&(a, b)| [a, b])
             .for_each(|end| *doubts.entry(roster.host_of(end)).or_default() += 1);
         let preference = |node| {
             let (cuts, doubts) = (self.cut_off_from(node).count(), doubts.get(roster.host_of(node)));
-            (cuts, Reverse(quarantine.times(node)), doubts, node != roster.config.node)
+            let has_failed = own.contains(&(node, node));
+            (cuts, has_failed, Reverse(quarantine.times(node)), doubts, node != roster.config.node)
         };
         let cause_of = |node| roster.complaint_of(node).map_or("others keep losing their links to it", |it| it.1);
         let evict = |node| match Vec::from_iter(self.cut_off_from(node).map(|other| other as u64)) {

@@ -120,6 +120,13 @@ impl Coordinator {
             return Err(want());
         }
         let is_in_doubt = right().map_err(|lack| pause(self.explain(lack)))? == Right::InDoubt;
+        // If it was the leader that was cut off, the others are all coming back, and the first need not go on without the rest.
+        let are_more_returning = self.was_alone()
+            && self.adoption.are_more_arriving(roster)
+            && roster.lost.iter().any(|node| !roster.followers.contains_key(node));
+        if let Some(pause) = self.deadline.pause(roster).filter(|it| are_more_returning && it.seconds_left > 1) {
+            return Err(Some(pause.reason));
+        }
 
         let is_suspect = |node| is_paused && self.quarantine.times(node) > 0;
         let is_supplier = |&node: &usize| {
@@ -242,6 +249,13 @@ impl Coordinator {
         }
     }
 
+    /// Whether the leader has lost every other host, and has paused for them. It may then itself have been cut off.
+    fn was_alone(&self) -> bool {
+        let roster = &self.roster;
+        self.deadline.pause(roster).is_some()
+            && roster.members.difference(&roster.lost).all(|&it| roster.host_of(it) == roster.config.location.host)
+    }
+
     fn faults(&self, is_restarted: bool, next: &BTreeMap<usize, u64>) -> Vec<Fault> {
         let roster = &self.roster;
         let (at_seconds, phase) = (roster.job_seconds(), roster.reached.1.to_string());
@@ -258,9 +272,7 @@ impl Coordinator {
         } else if is_restarted {
             vec![fault(None, "every node was restarted".to_owned())]
         } else {
-            // A leader that has lost every other host, and has paused until they were back, may itself have been cut off.
-            let was_alone = self.deadline.pause(roster).is_some()
-                && roster.members.difference(&roster.lost).all(|&it| roster.host_of(it) == roster.config.location.host);
+            let was_alone = self.was_alone();
             let is_back = |node: usize| {
                 let process = roster.latest_process(roster.manifest().job, node);
                 self.quarantine.times(node) == 0 && process.is_some_and(|it| next.get(&node) == Some(&it.incarnation))

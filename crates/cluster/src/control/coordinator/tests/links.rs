@@ -101,3 +101,18 @@ fn a_process_that_is_lost_twice_in_a_row_is_not_taken_back_at_once() {
     leader.run(2, |_, _| idle.clone());
     assert_eq!(leader.team().1, [0, 1, 2, 3]);
 }
+
+#[test]
+fn the_end_of_a_broken_link_that_has_also_failed_by_itself_is_left_out() {
+    let mut leader = Leader::in_first_epoch();
+    leader.broken_link = Some((0, 2));
+    leader.run(2, |leader, node| {
+        let state = match (leader.team().0, node) {
+            (1, 0) => State::Broken { accused: Vec::new(), cause: "cannot save a batch".to_owned() },
+            (1, 2) => State::Broken { accused: vec![0], cause: "closed".to_owned() },
+            _ => State::Working,
+        };
+        Report { state, ..Report::default() }
+    });
+    assert_eq!(leader.team(), (2, vec![1, 2, 3]));
+}

@@ -1,0 +1,116 @@
+//! The causes of rare seeds as scripts, which do not depend on timing as those seeds do.
+//!
+//! Each demands what is right. Those of open bugs must fail, with the given words.
+
+use thresh_cluster::Status;
+
+use crate::campaign::{Run, run_scenario};
+use crate::disk::Ailment;
+use crate::entropy::pick;
+use crate::lanes;
+use crate::network::Trouble;
+use crate::scenarios::Scenario;
+use crate::script::{Script, seconds};
+use crate::workload::{LONG_PAUSE_LIMIT, Workload};
+
+/// Makes a test of each script, which gives its name to this function.
+macro_rules! scripts {
+    ($($name:ident: $check:ident($argument:expr),)*) => {
+        pub const ALL: &[Scenario] = &[$((stringify!($name), $name)),*];
+        mod tests {
+            $(#[test] fn $name() { super::$check(stringify!($name), $argument) })*
+        }
+    };
+}
+
+scripts! {
+    a_stop_ends_the_nodes_that_only_its_client_reaches: run_scenario(12),
+    a_slow_node_stays_if_the_rest_would_lack_a_majority: run_scenario(8),
+    a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry: expect_failures("while it was out of touch"),
+    a_node_whose_job_was_drawn_anew_takes_part_in_that: expect_failures("node 2 is left over from an earlier job"),
+}
+
+fn expect_failures(name: &str, words: &str) {
+    (0..3).for_each(|seed| crate::expect_failure(seed, &Run::Scripted(name.to_owned()), words));
+}
+
+/// A running job that will serve lookups.
+fn serving(hosts: &[usize]) -> Script {
+    let mut workload = Workload::streamed(hosts);
+    workload.serve();
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.await_whole_team();
+    job
+}
+
+/// The first member of a team of two wins the tie, and serves alone. No other node ever hears it again.
+fn a_stop_ends_the_nodes_that_only_its_client_reaches() -> Script {
+    let mut job = serving(pick(&[&[0, 1][..], &[0, 1, 2]]));
+    job.assemble();
+    let (spare, rest) = (job.others(&[0, 1]), job.others(&[0]));
+    job.kill(spare.clone());
+    job.await_status("two serve", |it| it.published && Script::members_of(it) == [0, 1]);
+    let (mute, deaf) = (Trouble::Cut(vec![0], rest.clone()), Trouble::Cut(rest.clone(), vec![0]));
+    job.trouble(pick(&[vec![mute.clone()], vec![deaf.clone()], vec![mute, deaf]]));
+    job.start(spare);
+    let serves_alone = |it: Status| it.published && Script::members_of(&it) == [0];
+    job.wait_until("the first serves alone", |job| job.status_at(&[0]).is_some_and(serves_alone));
+    job.stop_at(&job.others(&[])).unwrap();
+    rest.into_iter().for_each(|node| job.await_exit(node).unwrap());
+    job
+}
+
+/// The job cannot serve without its first host, whose other node has a full disk for good.
+fn a_slow_node_stays_if_the_rest_would_lack_a_majority() -> Script {
+    let mut workload = Workload::streamed(&[0, 0, 1, 1]);
+    workload.serve();
+    lanes::compress(&mut workload, 1);
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.wait_until("all are at work", |job| (0..4).all(|node| job.epoch_at_work(node).is_some()));
+    job.afflict([0], Some(Ailment::Full));
+    job.afflict([1], Some(Ailment::Slow(400)));
+    job.wait(seconds(20));
+    job.afflict([1], None);
+    job.await_status("it has published", |it| it.published);
+    job.afflict([0], None);
+    job.await_status("it serves", |it| it.published && it.pause.is_none());
+    job.stop_at(&[0, 1, 2, 3]).unwrap();
+    job
+}
+
+/// See journal/bugs/cut-off-node-asks-for-a-retry-that-cannot-work.md.
+fn a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry() -> Script {
+    let mut job = Script::of_peers(&[0, 1, 2]);
+    job.start_all();
+    job.await_whole_team();
+    job.partition(&[2]);
+    job.wait(seconds(5));
+    job.kill([0, 1]);
+    job.heal();
+    job.wait(LONG_PAUSE_LIMIT);
+    let reason = job.await_exit(2).unwrap_err();
+    assert!(reason.starts_with("Failed"), "{reason}");
+    job.start_all();
+    job
+}
+
+/// See journal/bugs/node-is-refused-by-a-job-that-was-drawn-anew.md.
+fn a_node_whose_job_was_drawn_anew_takes_part_in_that() -> Script {
+    let mut workload = Workload::streamed(&[0, 1, 2]);
+    lanes::compress(&mut workload, 1);
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.wait_until("the last node is at work", |job| job.epoch_at_work(2).is_some());
+    job.pause(2, true);
+    job.destroy([0, 1]);
+    job.start([0, 1]);
+    job.wait_until("the others are at work again", |job| job.epoch_at_work(0).is_some());
+    job.afflict([0, 1], Some(Ailment::Slow(400)));
+    job.pause(2, false);
+    job.wait(seconds(3));
+    job.afflict([0, 1], None);
+    job.await_exit(2).unwrap();
+    job
+}
