@@ -19,3 +19,6 @@ unmapped bases, and a packed block with 256 values. It also hides whether a slic
 - All those files were from one version. Those of samtools 1.24 showed [a fourth](bugs/cram-whose-slice-spans-no-base-is-called-damaged.md).
 
 With the first three, the 1,000 files of seeds 5,000 to 5,999 from samtools 1.16 gave their exact reads and pairs.
+
+With all four, 1,000 new files, half from samtools 1.16 and half from 1.24, were counted by `thresh count`. 999 gave the very table of their reads as FASTQ. The other was refused, and neither version of samtools can read it either:
+1.16 had written it under the profile `archive`.
