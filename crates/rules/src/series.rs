@@ -36,8 +36,10 @@ const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 const LAST_COVERAGE_TENTHS: u64 = 40;
 /// The least share of a haplotype's k-mers that the other must have too, if the two are to be collapsed.
 const LEAST_SHARED_KMERS: f64 = 1.0 / 3.0;
-/// An inbred sample can seem to be so heterozygous by chance.
+/// An inbred sample often seems so heterozygous by chance.
 const LEAST_HETEROZYGOSITY: f64 = 0.0003;
+/// Even with repeats and patchy coverage, it seldom reaches this.
+const FEW_ALLELES: f64 = 0.0015;
 /// The shape of a thinner peak is lost among the errors.
 const LEAST_MEASURED_DEPTH: f64 = 5.0;
 /// A mate that is shorter than k places no read. But a smaller k than this loses more than such mates gain.
@@ -147,7 +149,9 @@ impl Choice<'_> {
         let spectrum = self.facts.spectrum(round.k);
         let [twice, thrice, four_times] = [2, 3, 4].map(|count| spectrum.at(count));
         let are_errors = twice > 2 * thrice && 2 * thrice < 3 * four_times;
-        if are_errors && !is_thin(round.copy_tenths) {
+        // Many alleles are that rare by chance, and are too short to be carried.
+        let is_inbred = || self.guess.is_some_and(|it| it.heterozygosity(self.facts) < FEW_ALLELES);
+        if are_errors && !is_thin(round.copy_tenths) && is_inbred() {
             RoundSpec { min_count: self.min_count(3), ..round }
         } else {
             round

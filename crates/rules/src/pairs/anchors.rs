@@ -151,6 +151,7 @@ pub struct Depth(pub u8);
 impl Depth {
     pub(super) const HALF: Self = Self::percent(50);
     pub(super) const ONE: Self = Self::percent(100);
+    pub(super) const TWO: Self = Self::percent(200);
     /// From this depth on, a unitig is seldom one allele.
     pub(super) const OF_BOTH_HAPLOTYPES: Self = Self::percent(75);
     const FOUR_COPIES: u8 = 128;

@@ -6,7 +6,6 @@
 
 use super::connections::LONGEST_REPEAT_KMERS;
 use super::consensus::Stop;
-use super::loops::DEEPEST_REPEAT;
 use super::{Depth, Hit, PairRules};
 use crate::Coverage;
 
@@ -28,9 +27,10 @@ impl PairRules {
 
     /// Whether an anchor is stepped over because it lies between the units of a tandem array, given the first hits of its two first
     /// paths. It is passed only once if the array has two units, and the depth of those says that more surely than its own.
+    /// Chance often brings three units nearer to two copies, so any more than two will do.
     pub fn lies_within_array(&self, anchor: Coverage, first_hits: [Option<Hit>; 2]) -> bool {
         let [Some(before), Some(after)] = first_hits else { return false };
-        anchor.kmers < self.k as u64 && before.exit == after.exit.opposite() && Depth(after.depth) > DEEPEST_REPEAT
+        anchor.kmers < self.k as u64 && before.exit == after.exit.opposite() && Depth(after.depth) > Depth::TWO
     }
 
     /// Whether an anchor is stepped over because its first or its final extensions have ended for these reasons.

@@ -10,7 +10,7 @@ use super::{Depth, Hit, PairRules};
 use crate::{Coverage, UnitigEnd};
 
 /// A deeper repeat may well have a third copy, whose neighbours have not been seen.
-pub(super) const DEEPEST_REPEAT: Depth = Depth::percent(250);
+const DEEPEST_REPEAT: Depth = Depth::percent(250);
 /// Two anchors may be of different molecules if one has this percentage of the other's depth, and exceeds it by so many standard
 /// deviations.
 const LEAST_PERCENT_OF_OTHER_MOLECULE: u128 = 112;

@@ -88,6 +88,18 @@ fn pairs_do_not_write_a_tandem_array_as_one_copy() {
 }
 
 #[test]
+fn three_units_that_are_read_thinly_are_not_written_as_two() {
+    for seed in SEEDS {
+        let mut sample = Sample::new(seed);
+        let (genome, probes) = sample.with_arrays(80, 3000, |it| it.random(400).repeat(3));
+        sample.read(&genome, 20);
+        sample.assemble_seed(seed, "");
+        let errors = sample.errors_of_distance(&genome, &probes);
+        assert!(errors.iter().all(|&it| it == 0), "{seed}: {errors:?}");
+    }
+}
+
+#[test]
 fn a_plasmid_that_shares_a_repeat_with_the_chromosome_is_not_spliced_into_it() {
     for (seed, coverage) in SEEDS.into_iter().zip([39, 43, 22]) {
         let mut sample = Sample::new(seed);
