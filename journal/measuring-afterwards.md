@@ -106,3 +106,5 @@ Of the small, awkward samples, 183 of 192 and then 91 of 96 sizes were within a 
 - Some tetraploids whose differences of 3 to 5% crowd together draw the doubt of ploidy. They share as many k-mers as a plant of 2% heterozygosity,
   which must draw it.
 - A virus at over about 15,000x has no completeness, since the sample leaves out such k-mers.
+
+A contaminant that is too thin for long unitigs, at over two fifths of the genome's depth, counts towards the size. [The script](../tests/known/genomes/contaminant-in-pieces-counts-towards-the-size.py) is expected to fail.

@@ -79,3 +79,5 @@ gaps in coverage, about 450 more true 31-mers of 400,000 are in no contig, proba
 The cluster wrote the same files as the reference on 1, 3 and 7 nodes, with little memory, and with a node killed.
 
 The ends of linear molecules have since been [mended](ends-of-a-linear-plasmid-are-taken-for-errors.md).
+
+An error that a sixth of the reads have on both strands, and a true variant in a sixth of the molecules, give the same reads. [The script](../../tests/known/genomes/error-on-both-strands-is-written.py) is expected to fail.

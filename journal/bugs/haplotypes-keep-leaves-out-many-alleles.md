@@ -1,4 +1,4 @@
-# `--haplotypes keep` left out many alleles (open)
+# `--haplotypes keep` left out many alleles (open in part)
 
 **Found by.** An independent tester of the contigs, a model.
 
@@ -6,10 +6,12 @@
 
 **Cause.** A lone allele was asked for 88% of the depth of both. Long reads left out every piece that lay in a filled gap.
 
-**Fix.** With `keep`, a quarter of that depth is enough, and covered pieces are written. Now 2% to 4% of the sites lack an allele, and none lacks both. At 0.5% it is 1%, and less with long reads.
+**Fix.** With `keep`, a quarter of that depth was made enough, and covered pieces are written. That left out 0.5% to 4% of the alleles.
 
 **Test.** `both_alleles_are_kept_on_request_with_long_reads_or_without`, which fails with `4d8eec97`.
 
 **Cost.** With `keep`, a frequent error of a repeat can more easily become a short contig.
 
-**Still open.** Why the last few alleles are not in the contigs was not traced.
+**A second fix.** Most of those were not even in the graph. Where alleles are few, k was chosen for the depth of both haplotypes, and left one about five reads. With `keep`, k now suits the alleles, and a lone one needs 15% of the depth. [That leaves out](../limits-on-fresh-samples.md#kept-alleles) 0.1% to 1.4%. The test demands 98%, and had 95.4% before.
+
+**Still open.** The rest seem to have so few reads, or so few on one strand, that they pass for errors. At 120x none is lacking. [The script](../../tests/known/genomes/haplotypes-keep-leaves-out-a-few-alleles.py) is expected to fail. The cuts with HiFi reads were not looked into.

@@ -1,4 +1,4 @@
-# A patchy library gets more wrong bases than from `4f0f696` (open)
+# A patchy library gets more wrong bases than from `4f0f696` (open in part)
 
 **Found by.** An independent tester of the contigs, a model.
 
@@ -10,7 +10,15 @@
 
 **Test.** `the_thinner_half_of_a_patchy_library_is_not_taken_for_alleles`, which fails with `4d8eec97`.
 
-**Cost.** Three fresh samples have 28.0 cuts and cover 89.4%. `4d8eec97` has 34.0 and 89.9%, and `4f0f696` 26.6 and 90.7%.
+**A second cause.** The threshold of the last round had fallen from 3 to 2, so a duplicated error could carry a unitig over a dip. It is 3 again for an inbred sample in which most k-mers that were read twice are errors. [The trials](../limits-on-fresh-samples.md#the-threshold-of-the-last-round) have the figures.
+`errors_that_pcr_has_duplicated_seldom_get_into_the_contigs` finds 91 wrong 31-mers, and 308 without the fix.
 
-**Still open.** **The goal is not met.** The other change is the threshold of the last round, which was 3 and is now 2. With 3, a PCR library of even depth had 2.0 cuts for 4.4, and the patchy ones 23 for 28 when nothing was collapsed. It was not taken, since its effect on thin stretches was not measured. Forbidding the collapse alone raised the cuts from 25 to 28, against my guess.
+| Ten fresh samples each: covered / exact auNG / cuts a Mb | Now | `4f0f696` |
+|---|---|---|
+| Patchy | 89.7 / 6,046 / 19.0 | 90.7 / 6,752 / 27.9 |
+| Even | 95.9 / 15,713 / 2.4 | 95.9 / 15,496 / 1.0 |
 
+**Cost.** Such a sample has true k-mers that were read twice only where they are carried or bridge a gap.
+
+**Still open.** The even library has not met its goal: three samples fell from 3.9 cuts to 2.2, and what is left was not traced. A heterozygous PCR library keeps the threshold of 2.
+The patchy one covers a point less. Most of that is in short anchors that are too thin to be written alone, and writing them quadruples the cuts of wheat with deep families.

@@ -1,4 +1,4 @@
-# A plasmid is spliced into the chromosome (open)
+# A plasmid is spliced into the chromosome (open in part)
 
 **Found by.** An independent tester of the contigs, a model.
 
@@ -12,6 +12,9 @@
 
 **Cost.** Uneven coverage can keep a true loop open.
 
-**Still open.** One of three fresh samples still has three plasmids spliced in. Their raw depths differ clearly. The likely cause is the correction for GC, which a few long unitigs of like GC decide, and which then evens them out. Comparing raw depths is left to try.
+**A second cause.** One of three fresh samples still had three plasmids spliced in. In a small genome a few plasmids decide their bin of GC, so the correction for GC evened the depths out. The depths are now compared as they were read.
+`plasmids_do_not_pass_for_a_bias_of_their_gc` fails without that.
+
+**What has no fix.** A chromosome A R C with a circle B R of the same depth, and a chromosome A R B R C, give each fragment that is shorter than R with the same chance. The second is a retrotransposon between its terminal repeats, and far more common. Only joining neither would always be right.
 
 [The script](../../tests/known/genomes/plasmid-is-spliced-into-the-chromosome.py) is expected to fail.

@@ -16,3 +16,5 @@ Any other library is measured as before.
 
 **Independent check.** The original case passes. Fresh arrays with units of 170, 350 and 900 bases in a genome of 80 kb drew no warning
 about the library, and both flanks were whole.
+
+**On the present rules** it could not be reproduced. Twelve samples had 300 to 1,500 units of 170 to 900 bases, beside only 5 to 120 kb of other sequence. None drew a warning about its pairs.

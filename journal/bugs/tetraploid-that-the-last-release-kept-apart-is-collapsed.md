@@ -1,4 +1,4 @@
-# Uneven subgenomes are collapsed more often than by `4f0f696` (open)
+# Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)
 
 **Found by.** An independent tester of the known limits, a model.
 
@@ -12,8 +12,10 @@
 
 **Cost.** A hybrid that is a little more heterozygous than that of rice is written twice.
 
-**Still open.** **The goal is not met.** Of 100 fresh tetraploids, 25 are collapsed, for 18 by `4f0f696`. Six that only `4f0f696` keeps apart were looked at, and `4d8eec97` collapses them too. Each has 0.2% of alleles, a divergence of 1.26% to 1.42%, and a crowding of 1.4 to 1.65.
-Asking `has_alleles_below` for a fifth instead of a third, and for a valley under 0.87, would keep all six by their figures. But `plant` at 1% with a slight GC bias comes close to those, so it needs a set of diploids first.
+**A second fix.** That left 25 of 100 collapsed, for 18 by `4f0f696`, which had counted alleles in pairs of k-mers. Those that only it kept apart had 0.2% of alleles, too few for the rule. [With new limits](../limits-on-fresh-samples.md#uneven-tetraploids), 3 of another 100 are collapsed, for 10 before and 8 by `4f0f696`.
+`two_subgenomes_stay_apart_if_their_own_alleles_are_few_or_their_differences_crowd_more_than_a_hybrids` fails without them. In turn, 28 of 319 mostly very heterozygous diploids are guessed to be subgenomes, for 24.
+
+**Still open.** Two subgenomes that share as much as a hybrid's haplotypes are merged, since [their reads are the same](unevenly-heterozygous-diploid-is-written-twice.md).
 
 Three copies that differ in only a tenth of their length are still merged: `three_subgenomes_that_differ_in_only_a_tenth_are_expected_to_fail_to_stay_apart`. A lower limit for them would, by reading, triple a diploid beside a contaminant at a third of its depth.
 

@@ -18,3 +18,6 @@ Six of ten such genomes fell from about 93% of their size to between 59% and 70%
 **Independent check.** The original case now accepts its true size without a warning. Three fresh genomes with a part at 8x beside 22x are
 still called contaminated, as they were before that rule, and their true size fits no peak. The old test demanded the rule that is undone,
 and the new one is stricter about a given size, but checks no estimate and accepts any suggested size that begins with a 1.
+
+**On the present rules.** Six genomes with two fifths at 8x to 10x, beside 19x to 30x, were all called contaminated without a size, as a genome beside a true contaminant is. The two thinnest were called so even with their true size. That warning is now dropped if the size needs the thin part.
+`a_thin_part_of_the_genome_is_no_contaminant_if_the_given_size_needs_it` fails without that.

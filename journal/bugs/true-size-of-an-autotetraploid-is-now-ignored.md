@@ -1,4 +1,4 @@
-# The true size of an autotetraploid was ignored (open in part)
+# The true size of an autotetraploid was ignored
 
 **Found by.** An independent tester of [the fix for sizes that fit no peak](size-that-fits-no-peak-still-changes-the-assembly.md), a model. That fix caused it.
 
@@ -12,4 +12,6 @@
 
 **Cost.** Four subgenomes up to 3% apart can again be merged by the size of one.
 
-**Still open.** Three of those five seeds give about 285 kb, as they do with `4d8eec97`. The size fits the first graph, but the second is built at k=127. There, the depth of two haplotypes seems to give the size, probably because long unitigs of one haplotype are not counted. No fix was tried. `an_autotetraploid_that_is_built_again_at_the_greatest_k_is_expected_to_fail_to_be_merged` shows it.
+**Two older causes.** Three of those five seeds still gave about 285 kb, as with `4d8eec97`. Four haplotypes have more alleles than the formula for two allows, so it gave its limit at both k. That read as no heterozygosity, and the graph was built again at k=127, where they share next to nothing.
+Such a sample is now measured by how its deep k-mers fall with k. And at a small k, the second graph counted three copies where the first had counted four, and refused the size. A guess that gives the size now stands if nothing else does.
+The test has all five seeds now, and fails without this. Ten fresh samples give 105 to 128 kb, of which six gave over 275 kb before. The two limits stay: at k=103 these haplotypes seem over 2% apart, like a hexaploid's subgenomes.
