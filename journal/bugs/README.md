@@ -18,10 +18,11 @@ not in this repository, since the tests have taken their place.
 - [Two bad sectors stopped a job with an open stream for good](bad-sectors-stop-a-job-with-an-open-stream.md)
 - [Copies of one BAM file count twice](bam-copies-at-one-path-count-twice.md)
 - [BAM of no bytes passes as a lane](bam-of-no-bytes-passes-as-a-lane.md)
+- [A lone BAM of pairs and long reads gave other contigs than the reference](bam-of-pairs-and-long-reads-differs-from-the-reference.md)
 - [BAM with repeated names passes or fails by its order](bam-with-repeated-names-passes-by-its-order.md)
 - [The example for Slurm was not requeued if its batch host was marked as down, or was lost with the next two](batch-host-that-is-marked-down-is-not-requeued.md)
 - [`submit` acknowledged batches that one node held, or none](batch-is-acknowledged-after-its-holders-have-died.md)
-- [While one of two racks was away, batches were acknowledged in the other (open in part)](batches-are-acknowledged-in-one-rack.md)
+- [While one of two racks was away, batches were acknowledged in the other](batches-are-acknowledged-in-one-rack.md)
 - [Batches were acknowledged into files that had been deleted](batches-are-acknowledged-into-deleted-files.md)
 - [The batches of a full host's file had one copy](batches-of-a-full-hosts-file-have-one-copy.md)
 - [The whole files of Illumina's `bcl2fastq` were refused as cut short (open in part)](bgzf-from-bcl2fastq-is-refused.md)
@@ -44,18 +45,21 @@ not in this repository, since the tests have taken their place.
 - [`check` passed an evaluation though every part had since been edited](check-passes-though-every-part-has-been-edited.md)
 - [`thresh check` passed a shared OUT that had lost all parts of two hosts](check-passes-though-parts-are-gone.md)
 - [Under `--peers`, `thresh check` knew only the reads of the node that had published](check-under-peers-passes-an-earlier-sample.md)
+- [Checkpoints of different stages could have one version](checkpoints-of-two-stages-have-one-version.md)
 - [A cleaner cost a job batches that its nodes could still read](cleaner-during-a-submit-loses-acknowledged-batches.md)
+- [A cleaner in OUT let a requeued job take other reads](cleaner-in-out-lets-a-requeued-job-take-other-reads.md)
 - [On NFS, batches were acknowledged into deleted files](cleaner-on-nfs-lets-batches-be-acknowledged-into-deleted-files.md)
 - [A running client did not follow a job that Slurm had requeued](client-does-not-follow-a-job-under-slurm.md)
 - [A running client did not follow its job to other addresses](client-does-not-follow-its-job-to-other-addresses.md)
 - [A client did not get past a dead first host with many nodes](client-does-not-get-past-a-dead-first-host.md)
 - [Clients talked to whichever job answered at the addresses](client-fills-a-job-of-another-name.md)
 - [A client that was started with its job gave up after three seconds](client-gives-a-starting-job-only-three-seconds.md)
+- [A client with the right reads was refused for a closing that it had not seen](client-is-refused-for-a-closing-that-it-has-not-seen.md)
 - [With 992 of 1,000 nodes silent, a client did not find the job in 20 s](client-is-slow-to-find-the-last-few-nodes.md)
 - [A client that reached only one node never tried it as a relay](client-never-tries-the-one-relay-that-works.md)
 - [A client that was given a copy of OUT talked to the job in the original](client-of-a-copied-out-talks-to-the-original-job.md)
 - [The client of a local job ignored the OUT that it was given beside `--state-dir`](client-of-a-local-job-ignores-its-out.md)
-- [A client of a snapshot of OUT feeds the original job (open)](client-of-a-snapshot-of-out-feeds-the-original-job.md)
+- [A client of a snapshot of OUT fed the original job](client-of-a-snapshot-of-out-feeds-the-original-job.md)
 - [If a name was used again, the next sample's client filled the last job, though it was given another OUT](client-of-another-out-fills-the-last-job-of-its-name.md)
 - [A client that reached only one node found it as a relay too slowly](client-seeks-its-relay-too-slowly.md)
 - [A client that listed only some of the peers acknowledged batches that other reads could displace](client-with-a-short-list-of-peers-acknowledges-unbound-batches.md)
@@ -69,21 +73,24 @@ not in this repository, since the tests have taken their place.
 - [A colleague could keep a job waiting where there are no hard links](colleague-takes-all-turns-without-hard-links.md)
 - [A colleague's contigs beside parts passed the check](colleagues-contigs-beside-parts-pass-the-check.md)
 - [In a container, a colleague's link passed for root's](colleagues-link-is-followed-in-a-container.md)
+- [A colleague's list named the user's private reads](colleagues-list-names-private-reads.md)
 - [After `gzip contigs.fa`, another sample's kept reads replaced the result](compressed-contigs-let-another-samples-reads-in.md)
-- [Concatenated mates are single reads without a warning (open)](concatenated-mates-are-single-reads-without-a-warning.md)
-- [A container refuses the user's reads behind the site's link (open)](container-refuses-own-reads-behind-the-sites-link.md)
+- [Concatenated mates were single reads without a warning](concatenated-mates-are-single-reads-without-a-warning.md)
+- [A container refused the user's reads behind the site's link](container-refuses-own-reads-behind-the-sites-link.md)
 - [A contaminant at nearly half of the genome's depth is counted as genome](contaminant-near-half-depth-counts-as-genome.md)
+- [A copied lane filled the matrix with errors](copied-lane-fills-the-matrix-with-errors-and-has-no-warning-code.md)
 - [The copier asked only the dead nodes of a lost rack](copier-asks-only-the-dead-nodes-of-a-lost-rack.md)
 - [After a rack's short absence, both copies of a batch stayed in the other](copies-stay-in-one-rack.md)
 - [Copies that differed in their middles passed as one file](copies-that-differ-on-two-hosts-pass-as-one.md)
 - [A file of three records counts beside its grown copy](copy-of-three-records-counts-beside-its-grown-copy.md)
 - [`submit` did not check a compressed file that was its standard input](corrupt-gzip-file-on-standard-input-spoils-the-stream.md)
-- [Corrupt gzip in a pipe spoils its stream (open)](corrupt-gzip-in-a-pipe-spoils-the-stream.md)
+- [Corrupt gzip in a pipe spoilt its stream](corrupt-gzip-in-a-pipe-spoils-the-stream.md)
 - [`count` accepts a cut or foreign file of mates](count-accepts-a-cut-or-foreign-file-of-mates.md)
 - [`count` and `evaluate` delete the only copy of kept reads](count-deletes-kept-reads-whose-file-is-gone.md)
 - [CRAM loses the read groups that its header lacks](cram-loses-read-groups-that-its-header-lacks.md)
 - [CRAM of a draft genome exceeds `--memory`](cram-of-a-draft-genome-exceeds-memory.md)
 - [Adding `cram_reference` to the workflow redid the samples that have no CRAM](cram-reference-redoes-every-sample.md)
+- [CRAM whose slice spans no base was called damaged](cram-whose-slice-spans-no-base-is-called-damaged.md)
 - [CRAM whose bases are absent is read as N](cram-with-absent-bases-is-read-as-n.md)
 - [CRAM 3.1 with all 256 values in a packed block is called damaged](cram-with-all-values-in-a-packed-block-is-called-damaged.md)
 - [CRAM with an empty read is called damaged](cram-with-an-empty-read-is-called-damaged.md)
@@ -98,6 +105,7 @@ not in this repository, since the tests have taken their place.
 - [A counted shard whose spill was damaged was never counted again](damaged-spill-is-never-counted-again.md)
 - [A flipped bit in the spill of far mates changes the counts](damaged-spill-of-bam-mates-changes-counts.md)
 - [A damaged spill of the sample was never made again](damaged-spill-of-the-sample-is-never-made-again.md)
+- [A dash was not standard input for `dump` and `matrix`](dash-is-not-standard-input-for-dump-and-matrix.md)
 - [`-` is not standard input for `--list` and `query --fasta`](dash-is-not-standard-input-for-lists-and-lookups.md)
 - [The judge forbade a deaf member of a team of two to go on alone](deaf-member-of-two-blames-the-other.md)
 - [A deep genome that was read alone had its lone errors as contigs again](deep-genome-has-its-lone-errors-as-contigs-again.md)
@@ -110,7 +118,7 @@ not in this repository, since the tests have taken their place.
 - [A differing copy of a file passes if its host is lost (open)](differing-copy-passes-if-its-host-is-lost.md)
 - [The check for disk under `--peers` was too lenient, and `plan` named too little](disk-for-a-job-is-underestimated.md)
 - [A node that had joined without its state disk left the manifest of a finished job](diskless-node-leaves-the-manifest-of-a-finished-job.md)
-- [Two ditto marks swallow a row whose table is missing (open)](ditto-marks-swallow-a-row-whose-table-is-missing.md)
+- [Two ditto marks swallowed a row whose table was missing](ditto-marks-swallow-a-row-whose-table-is-missing.md)
 - [Dropped batches come back after a restart](dropped-batches-of-a-rewritten-bam-count-again.md)
 - [`dump --seqs` printed no name after a space](dump-prints-no-name-after-a-space.md)
 - [`dump` refused a table after a kill amid its replacement](dump-refuses-a-table-after-a-killed-swap.md)
@@ -125,12 +133,14 @@ not in this repository, since the tests have taken their place.
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
 - [An empty environment variable made every command fail](empty-variable-is-refused.md)
 - [The true ends of a linear plasmid were taken for errors, and left the contigs](ends-of-a-linear-plasmid-are-taken-for-errors.md)
+- [An epoch waited for a read that hung in the background](epoch-waits-for-a-read-that-hangs-in-the-background.md)
 - [Frequent errors cut a deep molecule that has copies in the nucleus (open in part)](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
 - [Errors of a deep and noisy molecule could still make short contigs](errors-of-a-deep-molecule-still-make-short-contigs.md)
 - [The errors of contaminated long reads counted as present](errors-of-contaminated-long-reads-now-count-as-present.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
 - [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-calls-a-subgenome-falsely-duplicated.md)
 - [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-completeness-counts-errors-as-genome.md)
+- [`evaluate` counted adapter dimers towards the size](evaluate-counts-adapter-dimers-towards-the-size.md)
 - [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
 - [`evaluate` counted the assembly among its own reads](evaluate-counts-the-assembly-among-its-own-reads.md)
 - [`evaluate` counted the true copy of a triplication as false](evaluate-counts-the-true-copy-of-a-triplication-as-false.md)
@@ -143,24 +153,28 @@ not in this repository, since the tests have taken their place.
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
 - [`evaluate` overlooked a lost or doubled subgenome](evaluate-overlooks-a-lost-or-doubled-subgenome.md)
 - [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
+- [`evaluate` took the second file of a pattern for reads](evaluate-takes-the-second-haplotype-of-a-glob-for-reads.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Under srun, `evaluate` did not find kept reads that another sample had set aside](evaluate-under-srun-misses-kept-reads-that-wait.md)
 - [Under srun, `evaluate` judged an assembly by an earlier sample's kept reads](evaluate-under-srun-takes-an-earlier-samples-kept-reads.md)
 - [Every node read a large assembly through, where it had no time for that](every-node-reads-a-large-assembly-through.md)
+- [The example script failed a forced job that had a run id of the user's](example-script-fails-a-forced-job-with-its-own-run-id.md)
 - [The example for Slurm failed after its job had succeeded, under `sbatch --export`](example-script-fails-a-stream-job-under-export-none.md)
 - [The shipped Slurm script ended FAILED after a job with a stream had succeeded](example-script-fails-a-stream-job-without-a-name.md)
 - [The example script failed a sound job beside an earlier job's mark](example-script-fails-beside-an-old-serving-mark.md)
+- [The example script ran a job again that had been stopped in a full OUT](example-script-runs-a-job-again-that-was-stopped-in-a-full-out.md)
 - [A stopped job is run again, or finished by a node that was cut off](example-script-runs-a-stopped-job-again.md)
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
+- [A disk that failed as its node started gave exit code 1](failing-disk-at-the-start-asks-for-no-retry.md)
 - [One error of a disk made `matrix` exit with 1](failing-disk-refuses-a-matrix.md)
 - [A node exited with 75 though its job had just put the contigs in its OUT](failing-node-misses-a-success-while-it-stays.md)
 - [An `scontrol` that failed made a task ignore `srun --mem` without a word](failing-scontrol-hides-the-memory-of-a-step-without-a-word.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
-- [FASTA that is cut in mid-line is assembled (open)](fasta-cut-in-mid-line-is-assembled.md)
+- [FASTA that is cut in mid-line is assembled (open in part)](fasta-cut-in-mid-line-is-assembled.md)
 - [With reads in FASTA and a small k, nodes exceeded the least `--memory`](fasta-reads-at-a-small-k-exceed-the-least-memory.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
 - [A job that had waited for lost reads ended with its latest fault as the reason](fault-hides-what-a-paused-job-lacks.md)
-- [A finished OUT gave 75 if one host was new (open in part)](finished-out-gives-75-if-one-host-is-new.md)
+- [A finished OUT gave 75 if one host was new](finished-out-gives-75-if-one-host-is-new.md)
 - [A command gets the stream that another OUT's command has filled](first-command-gets-the-stream-of-another-out.md)
 - [A node that could not read its batches counted as having its state, and its folder was deleted](folder-whose-batches-could-not-be-read-is-still-deleted.md)
 - [`--force` and a `chmod` made a resumed job drop the saved reads of a lost host](force-and-touched-files-drop-a-lost-hosts-reads.md)
@@ -175,8 +189,8 @@ not in this repository, since the tests have taken their place.
 - [`assemble --force` replaced a finished assembly with an earlier sample's](forced-assembly-is-replaced-by-an-earlier-samples.md)
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
 - [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
-- [A job of `--peers` with `--force` and a stream waits for a new client if it was killed just after its success (open)](forced-stream-job-that-was-killed-after-publishing-waits.md)
-- [A forged result passes the check where all can write (open)](forged-result-passes-where-all-can-write.md)
+- [A job of `--peers` with `--force` and a stream waited for a new client if it was killed just after its success](forced-stream-job-that-was-killed-after-publishing-waits.md)
+- [A forged result passed the check where all can write](forged-result-passes-where-all-can-write.md)
 - [A frozen task keeps a job with a stream from resuming](frozen-task-keeps-a-stream-job-from-resuming.md)
 - [With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted (open in part)](full-disk-and-old-disk-lose-acknowledged-reads.md)
 - [A node with a full disk deleted the acknowledged batches of the job that it had before](full-disk-costs-another-job-its-batches.md)
@@ -184,7 +198,7 @@ not in this repository, since the tests have taken their place.
 - [A full disk silences a refusal](full-disk-silences-the-refusal-of-another-samples-reads.md)
 - [A full disk under another rank let other reads in](full-disk-under-another-rank-lets-other-reads-in.md)
 - [One full disk without bindings stopped a resumed job with an open stream](full-disk-without-bindings-stops-a-resumed-job.md)
-- [A job of two nodes fails if the OUT of the first is full, though the second has room (open)](full-out-fails-a-job-of-two-nodes.md)
+- [A job of two nodes failed if the OUT of the first was full, though the second had room](full-out-fails-a-job-of-two-nodes.md)
 - [A job failed because the OUT of rank 0, or of one holder of parts, was full, though other hosts had room](full-out-of-one-host-fails-the-job.md)
 - [A job failed because the host of the second copy of its results had no room, though a third had](full-out-of-the-second-copy-fails-the-job.md)
 - [Nine tenths of a genome were lost when the errors of a deep molecule hid its peak](genome-is-lost-under-the-errors-of-a-deep-molecule.md)
@@ -195,35 +209,39 @@ not in this repository, since the tests have taken their place.
 - [`--gone` lets the old reads of an edited file pass](gone-host-lets-the-old-reads-of-an-edited-file-pass.md)
 - [`--gone` did not resume a job whose stream only the absent node had named](gone-node-takes-its-stream-along.md)
 - [`--gone` on one node did not end the wait for a lost node that was comparing its pipe](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
-- [A guest's link borrows the group of its folder (open)](guests-link-borrows-the-group-of-its-folder.md)
-- [`--haplotypes keep` left out many alleles (open)](haplotypes-keep-leaves-out-many-alleles.md)
+- [A guest's link borrowed the group of its folder](guests-link-borrows-the-group-of-its-folder.md)
+- [`--haplotypes keep` left out many alleles (open in part)](haplotypes-keep-leaves-out-many-alleles.md)
 - [Every task of a heterogeneous job took the memory of its first component](heterogeneous-job-takes-the-memory-of-its-first-component.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
-- [A host kept the contigs that its job had made of other reads (open in part)](host-keeps-its-jobs-contigs-of-other-reads.md)
+- [High scores in BAM were taken for Phred+64](high-scores-in-bam-are-taken-for-phred-64.md)
+- [A host kept the contigs that its job had made of other reads](host-keeps-its-jobs-contigs-of-other-reads.md)
 - [A host that died before the first `srun` failed the job](host-lost-as-the-script-begins-fails-the-job.md)
 - [A host with several nodes that lost large packets could still fail the job](host-of-two-nodes-that-loses-large-packets-fails-the-job.md)
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
 - [A host that ended a pause got no copies for its rack](host-that-ends-a-pause-gets-no-copies-for-its-rack.md)
 - [A host that lost only large packets failed the job, and clients did not go round it](host-that-loses-large-packets-is-not-got-past.md)
 - [One of two hosts that had missed `stop` went on answering lookups](host-that-missed-the-stop-serves-on-alone.md)
-- [A host that serves OUT holds both copies of a job's reads (open)](host-that-serves-out-holds-both-copies.md)
+- [A host that served OUT held both copies of a job's reads (open in part)](host-that-serves-out-holds-both-copies.md)
 - [A host with most of a step's cores can take more than `srun --mem` gives it](host-with-most-cores-exceeds-the-memory-of-its-step.md)
 - [A host without reads publishes the last sample if two have one name (open)](host-without-reads-publishes-the-last-sample-under-one-name.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
 - [One hung task kept a finished job until its time limit](hung-task-keeps-a-finished-job-until-its-time-limit.md)
-- [An input that hangs at the start outlasts the pause limit (open)](input-that-hangs-at-the-start-outlasts-the-pause-limit.md)
-- [Interleaved BAM is paired otherwise than its FASTQ (open)](interleaved-bam-is-paired-otherwise-than-its-fastq.md)
+- [An input that hangs at the start outlasts the pause limit (open in part)](input-that-hangs-at-the-start-outlasts-the-pause-limit.md)
+- [Interleaved BAM was paired otherwise than its FASTQ](interleaved-bam-is-paired-otherwise-than-its-fastq.md)
 - [An interleaved file that is cut between mates is assembled](interleaved-file-cut-between-mates-is-assembled.md)
 - [Interleaved input is refused if its orphans come first](interleaved-input-is-refused-if-its-orphans-come-first.md)
 - [`--interleaved` is ignored for BAM](interleaved-is-ignored-for-bam.md)
+- [Interleaved spots were paired with their index reads](interleaved-spots-are-paired-with-their-index-reads.md)
 - [An interrupted evaluation lent its reads to the next sample](interrupted-evaluation-lends-its-reads-to-the-next-sample.md)
 - [An interrupted evaluation of paired files was not resumed once they were gone](interrupted-evaluation-of-paired-files-is-not-resumed.md)
 - [A job asked for the rest of a closed stream when the node of a pipe stayed away](job-asks-for-reads-when-the-node-of-a-pipe-is-away.md)
 - [A job ended before it had restored the copies of its kept reads](job-ends-before-it-has-restored-the-copies-of-kept-reads.md)
-- [A job's folder of another owner is passed over (open)](job-folder-of-another-owner-is-passed-over.md)
+- [A job's folder of another owner was passed over](job-folder-of-another-owner-is-passed-over.md)
 - [A job with a stream that was killed before it met the damage in a file refused the mended file](job-killed-before-the-damage-refuses-the-mended-file.md)
+- [A job that grew ignored `--gone`](job-that-grows-ignores-gone.md)
 - [A job that has seen its file grow succeeds with part of it](job-that-has-seen-its-file-grow-succeeds-with-half-of-it.md)
+- [A job that was cancelled and submitted again at once was refused](job-that-is-cancelled-and-submitted-again-is-refused.md)
 - [A job waited for a pipe that had been compared](job-waits-for-a-pipe-that-has-been-compared.md)
 - [A job waited for ever for an unfit node that had been half of a small team](job-waits-for-ever-for-an-unfit-node-of-a-small-team.md)
 - [A job with a stream and a touched file could not get more peers](job-with-a-touched-file-cannot-get-more-peers.md)
@@ -240,10 +258,11 @@ not in this repository, since the tests have taken their place.
 - [Kept reads cannot be evaluated after `--long-reads`](kept-reads-cannot-be-evaluated-after-long-reads.md)
 - [The kept reads of a job that has shrunk take no new host](kept-reads-of-a-resized-job-take-no-new-host.md)
 - [Saved reads replace or judge another sample's result](kept-reads-of-peers-replace-and-judge-another-samples-result.md)
+- [Kept reads of `srun` were tied to the path that their OUT first had](kept-reads-of-srun-are-not-found-in-a-moved-out.md)
 - [Under srun, one killed task or one new host hid the kept reads](kept-reads-under-srun-are-lost-to-one-killed-task.md)
 - [Kept state gave the contigs of single reads for files of mates that were gone](kept-state-drops-the-pairs.md)
 - [Kept state kept the k that was chosen for another `--haplotypes`](kept-state-ignores-haplotypes.md)
-- [A kill amid the clearing left saved reads for good (open in part)](kill-amid-the-clearing-leaves-saved-reads-for-good.md)
+- [A kill amid the clearing left saved reads for good](kill-amid-the-clearing-leaves-saved-reads-for-good.md)
 - [A kill between two later passes of extension changed the contigs](kill-between-later-passes-changes-the-contigs.md)
 - [A fault in the second join of the pairs gave other contigs](kill-in-the-second-join-gives-other-contigs.md)
 - [A job that was killed just after publishing could not be resumed](killed-after-publishing-does-not-resume.md)
@@ -268,7 +287,7 @@ not in this repository, since the tests have taken their place.
 - [A leader without followers never gave way](leader-without-followers-never-gives-way.md)
 - [`--min-contig-len` took pieces away before long reads joined them](least-contig-length-spoils-the-joins-of-long-reads.md)
 - [The least memory for several CRAM files is refused](least-memory-for-several-crams-is-refused.md)
-- [A leaving node can end before it has handed its reads over (open)](leaving-node-can-end-before-its-hand-over.md)
+- [A leaving node ended before it had handed its reads over](leaving-node-can-end-before-its-hand-over.md)
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
 - [One link that broke just as a job with a stream began could fail the job](link-that-breaks-at-the-start-fails-a-stream-job.md)
@@ -285,27 +304,30 @@ not in this repository, since the tests have taken their place.
 - [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [A very long gap exceeded the memory](long-gap-exceeds-memory.md)
 - [Long reads were placed by sequence of several copies](long-reads-drop-copies-of-a-tandem-duplication.md)
+- [Long reads in a pipe exceed `--memory` (open)](long-reads-in-a-pipe-exceed-memory.md)
 - [The long reads of a relative were used](long-reads-of-a-relative-are-now-used.md)
-- [Long reads of another variety give the contigs their structure (open)](long-reads-of-another-variety-give-their-structure.md)
+- [Long reads of another variety give the contigs their structure (open in part)](long-reads-of-another-variety-give-their-structure.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
 - [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
 - [A lost host delayed the exits of the voters by a second](lost-host-delays-the-exits.md)
-- [A lost rack failed a job whose stream was closed (open)](lost-rack-fails-a-job-whose-stream-is-closed.md)
+- [A lost rack failed a job whose stream was closed](lost-rack-fails-a-job-whose-stream-is-closed.md)
 - [One peer that had lost its record refused the resuming of a job](lost-record-of-one-peer-refuses-the-resume.md)
 - [Under `--peers`, a lost or renewed secret stranded the acknowledged reads](lost-secret-strands-a-peers-jobs-acknowledged-reads.md)
 - [A machine that may bind any address took all peers of its name for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md)
 - [A majority that lost the race to publish exited with 75 beside the right contigs](majority-that-loses-the-race-to-publish-fails.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
-- [A thousand doubtful lanes exceed `--memory` (open)](many-lanes-exceed-memory.md)
-- [Many clients at once take the nodes over `--memory` (open)](many-submits-exceed-memory.md)
+- [A thousand doubtful lanes exceeded `--memory`](many-lanes-exceed-memory.md)
+- [Many clients at once took the nodes over `--memory`](many-submits-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
 - [Two pipes of mates counted twice if one host paired them and another did not](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
 - [Mates that `count` has kept are assembled as single reads](mates-that-count-has-kept-are-assembled-as-single-reads.md)
 - [`matrix` dropped the row after a lost quote](matrix-drops-the-row-after-an-unclosed-quote.md)
+- [A matrix lost every gene of a thinly read plant](matrix-loses-every-gene-of-a-thinly-read-plant.md)
 - [A matrix lost nearly all of a repetitive assembly](matrix-loses-nearly-all-of-a-repetitive-assembly.md)
+- [A matrix named its samples by the row numbers of R](matrix-names-its-samples-by-the-row-names-of-r.md)
 - [A matrix named its samples by the row numbers](matrix-names-its-samples-by-the-row-numbers.md)
 - [`matrix` published a private file through a colleague's link](matrix-publishes-a-private-file-through-a-colleagues-link.md)
 - [`matrix` refused a note of two lines](matrix-refuses-a-note-of-two-lines.md)
@@ -321,15 +343,17 @@ not in this repository, since the tests have taken their place.
 - [Some messages misled](messages-that-mislead.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
-- [A command whose file is missing gives the last sample's contigs (open)](missing-file-gives-the-last-samples-contigs.md)
+- [A command whose file was missing gave the last sample's contigs](missing-file-gives-the-last-samples-contigs.md)
 - [Each copy of a deep molecule that is in short pieces can count towards the genome's size](molecule-in-pieces-counts-towards-the-size.md)
 - [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
-- [A secret that a colleague has moved is repeated in the log (open)](moved-secret-is-repeated-in-the-log.md)
+- [A secret that a colleague had moved was repeated in the log](moved-secret-is-repeated-in-the-log.md)
 - [Three faults of the fixes for kept reads and late nodes](moving-kept-reads-to-out-left-loose-ends.md)
+- [A leader that had been cut off went on without a sound host](mute-leader-goes-on-without-a-sound-host.md)
 - [A name could forge a line of the log](name-forges-a-line-of-the-log.md)
 - [The name of a new OUT was not synced](name-of-a-new-out-is-not-synced.md)
 - [Names became markup in MultiQC's report](names-become-markup-in-the-multiqc-report.md)
+- [Nanopore reads at 30x still passed for an assembly](nanopore-reads-at-30x-still-pass-for-an-assembly.md)
 - [`--force` cleared away the state of a running job of an older build](new-build-deletes-the-state-of-a-running-9a3407d-job.md)
 - [Under srun, a new host could not join a job once a saved file was gone](new-host-of-srun-cannot-join-once-a-file-is-gone.md)
 - [The next sample's node was refused by a job of its name that had already succeeded](next-command-is-refused-while-the-last-job-ends.md)
@@ -341,12 +365,14 @@ not in this repository, since the tests have taken their place.
 - [A node that could start no more threads panicked](no-more-threads-is-a-panic.md)
 - [Nodes failed a successful job for a file that had been deleted after it was read](node-fails-a-successful-job-for-a-file-deleted-after-it-was-read.md)
 - [A node that had given up stayed, and failed beside a finished assembly](node-gives-up-and-stays-until-the-others-publish.md)
+- [A node is refused by a job that was drawn anew from the same files (open)](node-is-refused-by-a-job-that-was-drawn-anew.md)
 - [A node of another job came to lead, and refused all the others](node-of-another-job-ends-the-running-job.md)
 - [A node that hung in a lookup was never left out](node-that-hangs-in-a-lookup-is-never-left-out.md)
 - [Nodes that returned under another host's name split a job with a stream](node-that-moves-to-another-host-splits-the-job.md)
 - [Nodes that moved twice before a team had met split a job with a stream](node-that-moves-twice-splits-the-job.md)
 - [A node that was restarted on a full disk left its folder after a success](node-that-restarts-on-a-full-disk-leaves-its-folder.md)
 - [A node that took no new connections blocked lookups](node-that-takes-no-new-connections-blocks-lookups.md)
+- [A node with a full disk did not leave at SIGTERM](node-with-a-full-disk-never-leaves.md)
 - [A node that read a pipe often exited with 1 when its job had failed for a lost host](node-with-a-pipe-exits-1-for-a-lost-host.md)
 - [A node that had read a pipe, and missed the end of its job, blocked the next job of that name](node-with-an-old-note-of-a-pipe-blocks-the-next-job.md)
 - [Nodes failed after their job had succeeded, though they could have known](nodes-fail-after-the-job-has-succeeded.md)
@@ -369,6 +395,7 @@ not in this repository, since the tests have taken their place.
 - [A task that knew less than the others decided for them](one-host-without-the-reads-fails-a-resumed-job.md)
 - [One node's I/O error while publishing ended the whole job](one-hosts-stale-mount-fails-the-job.md)
 - [Under `--peers`, one command with a pipe counted the same reads once for each host](one-input-piped-on-each-peer-counts-three-times.md)
+- [One long read made all errors of short reads present](one-long-read-makes-all-errors-of-short-reads-present.md)
 - [One lost disk and two pauses stranded acknowledged reads](one-lost-disk-and-pauses-strand-saved-reads.md)
 - [One owner got several times the mean traffic at k=21](one-owner-gets-several-times-the-mean.md)
 - [Copies at one path counted twice if they differed by a byte](one-path-on-two-hosts-counts-twice.md)
@@ -376,11 +403,12 @@ not in this repository, since the tests have taken their place.
 - [One failed open let a file count twice](one-read-error-lets-a-file-count-twice.md)
 - [One failed read made single reads of two files of mates](one-read-error-unpairs-the-mates.md)
 - [Folders of the first release displace an upgraded job](one-start-of-the-old-release-displaces-acknowledged-reads.md)
-- [One table in two groups passes for two samples (open)](one-table-in-two-groups-passes-for-two-samples.md)
+- [One table in two groups passed for two samples](one-table-in-two-groups-passes-for-two-samples.md)
 - [One task began a stream job of srun afresh, and several tasks a local one](one-task-starts-a-stream-job-of-srun-afresh.md)
 - [One writer of two named pipes could hang the job](one-writer-of-two-pipes-hangs.md)
 - [The only heir was left out while two nodes handed over](only-heir-is-evicted-while-two-nodes-hand-over.md)
 - [Old contigs that were open in a viewer on NFS failed every later command in that OUT](open-old-contigs-on-nfs-fail-later-commands.md)
+- [Batches of an open stream stayed on hosts that had been left out](open-stream-is-never-copied-from-hosts-whose-folders-are-gone.md)
 - [The orphans of an SRA run are taken for mates](orphans-of-an-sra-run-are-taken-for-mates.md)
 - [Other reads with the same size and time passed for the file that had been read (open in part)](other-reads-of-the-same-size-and-time-are-not-read.md)
 - [`--force` replaced an assembly that had been given the name of OUT during the run](out-exchanged-during-the-run-costs-another-assembly.md)
@@ -391,7 +419,7 @@ not in this repository, since the tests have taken their place.
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
 - [Parts that the user had copied and edited were deleted if no manifest was beside them](parts-without-a-manifest-are-deleted.md)
 - [A passing read error of an input asks for no retry](passing-read-error-of-an-input-asks-for-no-retry.md)
-- [A patchy library gets more wrong bases than from `4f0f696` (open)](patchy-library-gets-more-wrong-bases-than-before.md)
+- [A patchy library gets more wrong bases than from `4f0f696` (open in part)](patchy-library-gets-more-wrong-bases-than-before.md)
 - [A pause was logged with spelt-out line breaks](pause-is-logged-with-spelt-out-line-breaks.md)
 - [A few seconds of full disks kept a sound node out for minutes](pause-lengthens-later-quarantines.md)
 - [A paused host exited with 0 beside the contigs of another host's differing copy](paused-host-succeeds-with-the-contigs-of-another-hosts-copy.md)
@@ -402,24 +430,26 @@ not in this repository, since the tests have taken their place.
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
 - [Peers that were killed as they ended asked for a retry that could not work](peers-killed-as-they-end-ask-for-a-useless-retry.md)
 - [Peers on one host listened on every interface](peers-on-one-host-listen-on-every-interface.md)
-- [Peers that share a disk are not refused at once if their copies cannot fit on it (open)](peers-that-share-a-disk-each-count-its-room.md)
+- [Peers that shared a disk were not refused at once if their copies could not fit on it](peers-that-share-a-disk-each-count-its-room.md)
 - [A circle did not end with its first bases, and long reads never opened one](piece-of-a-chromosome-is-called-circular.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 - [A node with a pipe could give up after a firewall had forgotten all connections](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
 - [A node with a pipe gave up while the nodes gathered](pipe-gives-up-while-the-nodes-gather.md)
-- [Part of a pipe is assembled if its producer is terminated first (open)](pipe-whose-producer-is-terminated-first-is-assembled.md)
+- [Part of a pipe is assembled if its producer fails (open in part)](pipe-whose-producer-is-terminated-first-is-assembled.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
 - [A pipe with only a line end passes as a lane](pipe-with-only-a-line-end-passes-as-a-lane.md)
 - [A pipe of two files counts beside them](pipe-with-the-reads-of-two-files-counts-twice.md)
+- [Index reads in a pipe were taken for mates](piped-index-reads-are-taken-for-mates.md)
 - [`plan` added the long reads to the size of the genome](plan-adds-long-reads-to-the-size-of-the-genome.md)
 - [A plasmid at about 280x was cut by its lone errors again](plasmid-at-280x-is-cut-by-its-lone-errors-again.md)
-- [A plasmid is spliced into the chromosome (open)](plasmid-is-spliced-into-the-chromosome.md)
+- [A plasmid is spliced into the chromosome (open in part)](plasmid-is-spliced-into-the-chromosome.md)
 - [A plasmid was taken for the errors of a deeper relative](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
 - [Half of a noisy plasmid of a few copies was in no file](plasmid-of-a-few-copies-is-in-no-file.md)
 - [`check` rejects a result that its job has made again](power-cut-after-success-makes-check-reject-the-result.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
 - [Notes that were never synced came back empty, and stranded the acknowledged batches](power-cut-under-srun-loses-acknowledged-reads.md)
+- [A private mount of FUSE was refused as open to others](private-mount-of-fuse-is-refused-as-open-to-others.md)
 - [A private USB disk was refused as open to others](private-usb-disk-is-refused-as-open-to-others.md)
 - [A publisher exited with 75, though its OUT held the job's result and other nodes had exited with 0](publisher-fails-though-its-result-is-in-out.md)
 - [`query` could never succeed if one request took a node over 9 s](query-can-never-succeed-if-a-lookup-takes-over-nine-seconds.md)
@@ -429,7 +459,7 @@ not in this repository, since the tests have taken their place.
 - [`query` gave up at `--timeout` though the job was counting](query-gives-up-while-the-job-counts.md)
 - [`query --fasta` succeeded for a pipe whose writer had failed](query-takes-a-dead-pipe-for-no-kmers.md)
 - [Rare seeds of the simulator still fail (open)](rare-seeds-of-the-simulator-still-fail.md)
-- [A disk that can be read but not synced fails a resume (open)](readable-disk-that-cannot-sync-fails-a-resume.md)
+- [A disk that can be read but not synced fails a resume](readable-disk-that-cannot-sync-fails-a-resume.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
 - [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)
@@ -448,6 +478,7 @@ not in this repository, since the tests have taken their place.
 - [A node that had been replaced, but lived on, split a job with a stream (open in part)](replaced-node-that-lives-on-splits-the-job.md)
 - [A node that had been replaced failed the job when it woke up](replaced-node-that-wakes-up-fails-the-job.md)
 - [One SIGTERM counted as dozens of losses, and the replacement got no copies](replacement-after-sigterm-never-gets-copies.md)
+- [A replacement with two nodes blocked a job with a stream for good](replacement-host-with-two-nodes-blocks-a-stream-job-for-good.md)
 - [A replacement in a paused job took no copies](replacement-in-a-paused-job-takes-no-copies.md)
 - [Replacing most of a cut-off team split the job](replacing-most-of-a-cut-off-team-splits-the-job.md)
 - [A replayed hello could force any number of handshakes](replayed-hello-forces-handshakes.md)
@@ -460,7 +491,7 @@ not in this repository, since the tests have taken their place.
 - [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
 - [A rename that NFS had sent twice failed a job for good](resent-rename-fails-a-job-for-good.md)
-- [A simulated job that is restarted waits for a crawling disk for longer than the judge allows (open)](restart-waits-for-a-crawling-disk.md)
+- [A simulated job that is restarted waits for a crawling disk for longer than the judge allows](restart-waits-for-a-crawling-disk.md)
 - [A serving job failed beside a file of the user's, once both holders of a part had been restarted](restarted-holders-of-parts-forget-them.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
 - [A resume failed if nodes took longer than the pause limit to check their batches](resume-fails-while-nodes-check-their-batches.md)
@@ -492,6 +523,7 @@ not in this repository, since the tests have taken their place.
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
 - [The second of two hosts stayed on standby, so its lost copies of a stream were never made again](second-host-on-standby-never-gets-its-copies-back.md)
 - [The second of two hosts still published again after a success, if the job had been resumed](second-host-still-marks-a-resumed-jobs-result.md)
+- [A second submission dropped the reads of a suspended job](second-submission-drops-the-reads-of-a-suspended-job.md)
 - [A second submission splits a running job, or cuts off its clients](second-submission-splits-a-running-stream-job.md)
 - [Separate jobs in the tasks of one step each took all of its memory](separate-jobs-of-one-step-each-take-all-of-its-memory.md)
 - [A job with `--serve` on two hosts could fail when the second was lost](serving-job-does-not-outlive-its-second-host.md)
@@ -501,11 +533,11 @@ not in this repository, since the tests have taken their place.
 - [A serving job that had lost most of its disks could refuse its own result](serving-job-refuses-its-own-result-after-many-losses.md)
 - [A serving job whose manifest had been removed took its own new parts for the user's](serving-job-takes-its-own-new-parts-for-the-users.md)
 - [A serving job of `srun` that had lacked two tasks could not be restarted](serving-srun-job-that-lacked-two-tasks-cannot-be-restarted.md)
-- [Noisy reads of a few kilobases with contaminants pass for an assembly (open)](short-noisy-reads-with-contaminants-pass-for-an-assembly.md)
+- [Noisy reads of a few kilobases with contaminants passed for an assembly](short-noisy-reads-with-contaminants-pass-for-an-assembly.md)
 - [A shortened file passed for a mended one when another had been damaged](shortened-file-passes-when-another-was-damaged.md)
-- [A shuffled part of a file counts twice (open)](shuffled-part-of-a-file-counts-twice.md)
+- [A shuffled part of a file counts twice (open in part)](shuffled-part-of-a-file-counts-twice.md)
 - [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
-- [A state disk that is sick from the start still fails a job of `--peers` if that host has a pipe (open)](sick-disk-fails-a-peers-job-whose-host-has-a-pipe.md)
+- [A state disk that was sick from the start failed a job of `--peers` if that host had a pipe](sick-disk-fails-a-peers-job-whose-host-has-a-pipe.md)
 - [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)
 - [After SIGTERM, a job assembled a pipe that had been cut short](sigterm-closed-a-pipe-that-was-cut-short.md)
 - [A leaving node ended while its last copies were on their way](sigterm-ends-a-node-while-its-copies-are-on-their-way.md)
@@ -516,20 +548,24 @@ not in this repository, since the tests have taken their place.
 - [The assembly and the report each judged `--genome-size` by themselves](size-that-fits-no-peak-still-changes-the-assembly.md)
 - [A slow controller made a task ignore `srun --mem`](slow-controller-hides-the-memory-of-a-step.md)
 - [A node with a slow disk of its own stayed, if its host had another node](slow-disk-of-one-node-hides-behind-its-host.md)
+- [A slow node was left out though the rest lacked a majority](slow-node-is-left-out-though-the-rest-lack-a-majority.md)
 - [A job failed at its pause limit while a slow pipe was bringing the batches that it lacked](slow-pipe-outlasts-the-pause-of-its-job.md)
 - [If OUT took over 48 s to sync, the job could never finish](slow-sync-of-out-never-finishes.md)
 - [A long sync or check of the disk counted as no progress, though it advanced](slow-sync-that-advances-fails-the-job.md)
 - [A pipe in small batches exceeded `--memory` without bound](small-batches-of-a-pipe-exceed-memory.md)
 - [Five statements of the guide were false, and amounts that are too low were not labelled](small-false-statements-of-the-guide.md)
 - [Some polyploids that are contaminated, thin or very uneven were still miscounted](some-polyploids-are-still-miscounted.md)
-- [Some sound inputs still stop a job (open)](some-sound-inputs-still-stop-a-job.md)
+- [Some sound CRAM stops a job (open in part)](some-sound-inputs-still-stop-a-job.md)
 - [Some variants of a deep molecule's copies were still lost](some-variants-of-a-molecules-copies-are-still-lost.md)
 - [Other reads replace acknowledged ones once all manifests are damaged](sound-batches-are-unusable-once-all-manifests-are-damaged.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
+- [The sound end of a link was left out in place of one that had failed](sound-end-of-a-link-goes-in-place-of-a-failed-one.md)
 - [A sound host was left out for its links to slow ones](sound-host-is-left-out-among-slow-ones.md)
 - [Nanopore BAM with move tables is called damaged, or all but hangs](sound-nanopore-bam-is-called-damaged.md)
 - [A sound node was left out for two others that came back during the check of its links](sound-node-is-blamed-for-nodes-that-return-during-a-check.md)
 - [The sound partner of a sick node was left out](sound-partner-of-a-sick-node-is-left-out.md)
+- [Spare folders hid acknowledged reads for good, or were not taken](spare-folders-hide-acknowledged-reads-for-good.md)
+- [Spares with the names or the disks of cut-off hosts split a job with a stream](spares-with-names-or-disks-split-a-stream-job.md)
 - [`srun --mem` was ignored](srun-by-itself-ignores-mem.md)
 - [Under srun, a success deleted the folder that the job could not read](srun-deletes-the-folder-that-it-could-not-read.md)
 - [Under srun, another spelling of OUT began a new job, whose closed stream took other reads](srun-job-is-not-resumed-if-out-is-spelt-otherwise.md)
@@ -537,21 +573,22 @@ not in this repository, since the tests have taken their place.
 - [Under `srun`, the first host's short copy of a file won against those of all other hosts](srun-succeeds-with-the-first-hosts-short-copy.md)
 - [A task of srun that was run again in its step exited with 0 at once](srun-task-that-is-run-again-exits-0-without-contigs.md)
 - [One attempt with another number of tasks lost the acknowledged reads of a job of srun](srun-with-other-task-count-loses-acknowledged-reads.md)
-- [A stale mount of the reads on one peer fails the job (open)](stale-mount-of-the-reads-on-one-host-fails-the-job.md)
+- [A stale mount of the reads on one peer fails the job (open in part)](stale-mount-of-the-reads-on-one-host-fails-the-job.md)
 - [A spill that stalled made its node fall silent](stalled-spills-silence-a-node.md)
 - [Standard input was opened anew](standard-input-is-opened-again.md)
 - [A file on standard input lost reads if it was reached by a link, or was also open as another descriptor](standard-input-loses-reads-to-a-look-at-its-names.md)
 - [A job whose `--memory` was accepted fails later if a pipe or a stream has very many batches (open)](started-job-with-a-pipe-stops-for-memory.md)
 - [`status` said `saved` of single and of unsynced copies](status-says-saved-of-a-single-copy.md)
 - [`status` shows the job of another OUT](status-shows-the-job-of-another-out.md)
-- [Hosts that are lost faster than a scatter takes keep a job from finishing its graph (open)](steady-churn-keeps-a-job-in-the-scatter.md)
+- [Hosts that are lost faster than a scatter takes keep a job from finishing its graph](steady-churn-keeps-a-job-in-the-scatter.md)
 - [A serving job replaced a part that the user had edited, and exited with 0](stop-deletes-a-part-that-was-edited-while-serving.md)
-- [`stop` does not ask a process that was replaced (open)](stop-does-not-ask-a-process-that-was-replaced.md)
+- [`stop` did not ask a process that had been replaced](stop-does-not-ask-a-process-that-was-replaced.md)
 - [`stop` failed for a node that had been given as gone](stop-fails-for-a-node-that-was-given-as-gone.md)
 - [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)
 - [`stop` failed at one side of a serving job, though it could have reached the other](stop-fails-while-a-serving-team-is-short.md)
 - [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
 - [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
+- [A stopped job left the nodes that only its client reached to ask for a retry](stop-leaves-cut-off-nodes-to-ask-for-a-retry.md)
 - [`stop` ended a local job, and then failed for want of an answer](stop-of-a-local-job-goes-unanswered.md)
 - [`stop` exited with 0 on the side of most voters, and most of the team went on](stop-on-the-side-of-most-voters-is-forgotten.md)
 - [`stop` succeeded though a cut-off node could still publish](stop-succeeds-though-a-cut-off-node-may-publish.md)
@@ -559,7 +596,7 @@ not in this repository, since the tests have taken their place.
 - [After a pause, the nodes of a job with many files never rejoined](stopped-nodes-never-get-their-invitations-again.md)
 - [One stranger's handshakes made a job fail](stranger-stalls-a-job-with-handshakes.md)
 - [A job of srun gave up its stream while a task was absent that might have had it](stream-is-given-up-while-a-task-is-absent.md)
-- [A stream job of `srun` does not always resume (open)](stream-job-of-srun-does-not-always-resume.md)
+- [A stream job of `srun` did not always resume](stream-job-of-srun-does-not-always-resume.md)
 - [A job with a stream failed on losing the first of two hosts, even when all of its reads were in](stream-job-pauses-without-the-first-of-two-hosts.md)
 - [`submit` gave up on a thin link that it kept full](submit-gives-up-on-a-thin-link-that-it-keeps-full.md)
 - [`submit` gave up on a disk that synced slowly, or never did](submit-gives-up-on-disks-that-sync-slowly.md)
@@ -569,6 +606,7 @@ not in this repository, since the tests have taken their place.
 - [`submit` takes index reads for mates](submit-takes-index-reads-for-mates.md)
 - [`submit` took one file as both mates, and every read counted twice](submit-takes-one-file-as-both-mates.md)
 - [A client that was started with its resumed job dialled the ports of the last run](submit-to-a-resumed-job-dials-the-old-ports.md)
+- [A success deleted one rack's reads though all results were in the other](success-deletes-a-racks-reads-though-all-results-are-in-the-other.md)
 - [A job's success deleted the acknowledged batches of another with the same mark](success-deletes-another-jobs-acknowledged-batches.md)
 - [A new job's success deleted the batches of one whose manifests were all damaged](success-deletes-batches-whose-manifests-are-damaged.md)
 - [A node could report success while the swap could still be undone](success-is-reported-while-the-swap-can-be-undone.md)
@@ -581,8 +619,8 @@ not in this repository, since the tests have taken their place.
 - [The survivors of an evaluation exceed their memory (open)](survivors-of-an-evaluation-exceed-their-memory.md)
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
 - [A swap that stopped could mix two assemblies with one id](swap-mixes-two-assemblies-with-one-id.md)
-- [A table that is moved during a merge asks for a retry (open)](table-that-is-moved-during-a-merge-asks-for-a-retry.md)
-- [A table without its receipt has an unchecked threshold (open)](table-without-its-receipt-has-an-unchecked-threshold.md)
+- [A table that was moved during a merge asked for a retry](table-that-is-moved-during-a-merge-asks-for-a-retry.md)
+- [A table without its receipt had an unchecked threshold](table-without-its-receipt-has-an-unchecked-threshold.md)
 - [A deep tandem array made good pairs unusable in a small genome](tandem-array-makes-good-pairs-unusable.md)
 - [Tandem arrays were left out of a size that had been right](tandem-arrays-now-halve-a-right-size.md)
 - [The first fix for a hung task made the script kill sound jobs](task-that-gives-up-has-the-script-kill-the-sound-job.md)
@@ -591,8 +629,8 @@ not in this repository, since the tests have taken their place.
 - [Tasks that ended together could leave an empty state folder](tasks-that-end-together-leave-the-state-folder.md)
 - [A team in doubt answered lookups once it had heard of a later team, even after `stop`](team-in-doubt-serves-once-it-hears-of-a-later-team.md)
 - [A team in doubt waited for a node that had been left out before the doubt arose](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
-- [The tests of sick hosts fail on a crowded machine (open, and avoided in CI)](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
-- [Uneven subgenomes are collapsed more often than by `4f0f696` (open)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
+- [A thin link is blamed for half of what it costs, so its test fails on a crowded machine](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
+- [Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
 - [Thin DNA that resembles a deep plasmid was partly lost](thin-relative-of-a-plasmid-loses-more.md)
@@ -603,10 +641,11 @@ not in this repository, since the tests have taken their place.
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
 - [Thin contigs were called contamination, and overruled the true size](true-size-is-overruled-by-thin-contigs.md)
-- [The true size of an autotetraploid was ignored (open in part)](true-size-of-an-autotetraploid-is-now-ignored.md)
+- [The true size of an autotetraploid was ignored](true-size-of-an-autotetraploid-is-now-ignored.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
 - [Two hosts that swapped their ranks lost acknowledged reads, and the success deleted both copies](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md)
 - [Two processes could draw the same random number](two-processes-draw-the-same-number.md)
+- [Two submissions that started together both ran in one OUT](two-submissions-that-start-together-split-a-stream-job.md)
 - [A returning node's bindings, which had never been acknowledged, refused a client that had had acknowledgements](unacknowledged-bindings-of-a-returning-node-refuse-a-running-client.md)
 - [With unequal cores on its hosts, a job was refused memory that it had](uneven-cores-under-srun-refuse-the-allocated-memory.md)
 - [Uneven coverage was set apart as a contaminant](uneven-coverage-is-set-apart-as-a-contaminant.md)
@@ -621,6 +660,7 @@ not in this repository, since the tests have taken their place.
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [An upgrade without locks deletes a node's new record](upgrade-without-locks-deletes-the-record.md)
 - [An upgraded job takes a changed file](upgraded-job-takes-a-changed-file-and-deletes-its-saved-reads.md)
+- [An upgraded stream that ends in an orphan could not be closed](upgraded-stream-that-ends-in-an-orphan-cannot-be-closed.md)
 - [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)
 - [A variant that is no more frequent than a deep molecule's usual errors is lost (open)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
 - [Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false](very-deep-reads-give-false-figures.md)
@@ -639,17 +679,20 @@ not in this repository, since the tests have taken their place.
 - [The workflow crashed when no warning was accepted](workflow-crashes-when-no-warning-is-accepted.md)
 - [A refused sample passed for finished after a killed job](workflow-does-not-retry-a-refused-sample-after-a-killed-job.md)
 - [The workflow dropped a row whose first cell began with a hash](workflow-drops-a-row-whose-first-cell-begins-with-a-hash.md)
+- [The workflow dropped archived samples for want of a reference or a spectrum](workflow-drops-archived-cram-samples-when-their-reference-moves.md)
 - [A stray quote in a note swallowed the workflow's samples](workflow-drops-the-rows-after-a-stray-quote-in-a-note.md)
 - [The workflow dropped the samples above the header](workflow-drops-the-samples-above-the-header.md)
 - [A dry run made an archived sample fail for good](workflow-dry-run-makes-an-archived-sample-fail-for-good.md)
 - [An archived sample failed for good once a file had been fetched back](workflow-fails-an-archived-sample-once-a-file-was-fetched-back.md)
 - [Two samples with long names got the same names of contigs](workflow-gives-two-samples-the-same-contig-names.md)
-- [The workflow keeps a table or a column that it should withdraw (open)](workflow-keeps-a-result-that-it-should-withdraw.md)
+- [The workflow kept a column that it should have withdrawn](workflow-keeps-a-result-that-it-should-withdraw.md)
 - [A dry run hid long reads that had been replaced](workflow-keeps-the-assembly-of-long-reads-replaced-while-it-ran.md)
 - [The workflow kept what an orphaned job had made of replaced reads](workflow-keeps-the-table-that-an-orphaned-job-made-of-replaced-reads.md)
 - [The workflow merged a sample that thresh had refused](workflow-merges-a-sample-that-thresh-has-refused.md)
+- [The workflow read an ASCII sheet as Shift JIS](workflow-reads-an-ascii-sheet-as-shift-jis.md)
 - [The workflow succeeded without looking at its results](workflow-succeeds-without-looking-at-its-results.md)
 - [A broken link to new reads passed for archived reads](workflow-takes-a-broken-link-to-new-reads-for-archived-reads.md)
+- [The workflow took the compressed contigs of earlier reads for done](workflow-takes-an-earlier-samples-compressed-contigs-for-done.md)
 - [The workflow took R's NA for a file](workflow-takes-na-for-a-file.md)
 - [The workflow waited for ever under Slurm](workflow-waits-for-ever-under-slurm.md)
 - [The workflow wrote through a colleague's link](workflow-writes-through-a-colleagues-link-in-out.md)

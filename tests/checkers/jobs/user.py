@@ -301,8 +301,8 @@ class Job:
 
 
 def is_marker(file):
-    """The record of its end and that record's empty mark, which a job may leave if it has succeeded without one of its nodes."""
-    is_mark = file.name.startswith(".thresh-job-") and file.stat().st_size == 0
+    """The record of its end and that record's mark, which a job may leave if it has succeeded without one of its nodes."""
+    is_mark = file.name.startswith(".thresh-job-") and file.stat().st_size <= 1
     return (file.name == "record.json" or is_mark) and is_spent(file.parent)
 
 
