@@ -170,6 +170,7 @@ pub fn configure(folder: &Path) -> Config {
         has_lost_record: false,
         means_saved_streams: true,
         objection: None,
+        resumed: None,
         spill_dir: folder.into(),
         cram_reference: None,
         threads: 1,

@@ -51,6 +51,18 @@ pub struct JobSpec {
     pub work_stealing_from: usize,
 }
 
+/// Why saved reads that cannot be read again outlast a success. A node that is new to its job learns that from the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Keeping {
+    /// They do not.
+    #[default]
+    None,
+    /// The command only counts or evaluates those of an unfinished job.
+    Borrowed,
+    /// An earlier run has had `--keep-state`.
+    Kept,
+}
+
 /// What a node knows of its disk, and of what its own files will take there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DiskRoom {
@@ -182,6 +194,8 @@ pub struct Config {
     pub means_saved_streams: bool,
     /// Why saved reads must not stand in for a file that is gone, if a result on this host speaks against them.
     pub objection: Option<String>,
+    /// The id of the job whose record this node has found, and what that says of its reads.
+    pub resumed: Option<(u64, Keeping)>,
     /// Where results go.
     pub out: PathBuf,
     /// The folder that had this path when the command began. No other gets the results.
@@ -224,6 +238,11 @@ pub struct FolderBeside {
 }
 
 impl Config {
+    /// What this node's record says of the reads of this job, if it has come with one.
+    pub(crate) fn keeping_of(&self, job: u64) -> Option<Keeping> {
+        self.resumed.filter(|&(resumed, _)| resumed == job).map(|(_, keeping)| keeping)
+    }
+
     /// Where this node listens.
     pub fn address(&self) -> &str {
         self.late_address.as_ref().unwrap_or(&self.spec.peers[self.node])

@@ -46,7 +46,7 @@ mod task;
 mod version;
 
 pub use client::{BATCHES_IN_FLIGHT, Client, ClientError, SavedBatch, Submission};
-pub use config::{Config, DiskRoom, FolderBeside, JobSpec, Location, out_digest};
+pub use config::{Config, DiskRoom, FolderBeside, JobSpec, Keeping, Location, out_digest};
 pub use control::manifest::{SavedJob, reseed_manifest};
 pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};

@@ -49,6 +49,12 @@ pub(crate) fn forfeited(config: &Config, job: JobKey) -> Option<u64> {
     config.forfeited.or(config.published.filter(is_outdated))
 }
 
+/// The reads of the result that `--force` has given up, if that is still there and says so.
+pub(crate) fn reads_of_forfeited(config: &Config) -> Option<Provenance> {
+    let (held, request) = config.forfeited.and_then(|_| out::held_request(&config.out).ok()?)?;
+    Provenance::deserialize(&request["reads"]).ok().filter(|_| config.forfeited == Some(held))
+}
+
 /// Whether the assembly with the id `found` is that of `job`. A node that was away when the streams were closed knows
 /// only the rest of the id. That will do, unless the assembly is the very one that this command is to replace.
 fn is_of(config: &Config, job: JobKey, found: u64) -> bool {

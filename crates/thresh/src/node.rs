@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
-use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, SavedJob, Startup};
+use thresh_cluster::{Client, Config, Disk, Keeping, Node, Outcome, Platform, SavedJob, Startup};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
@@ -118,6 +118,11 @@ pub async fn run(
     let on_end = |node: &Node, outcome: &Outcome| {
         if disk.placement.keep_state && matches!(outcome, Outcome::Published(_)) {
             disk.note_seal(node);
+        }
+        if let Outcome::Published(success) = outcome
+            && success.keeping != Keeping::None
+        {
+            disk.note_keeping(success.keeping);
         }
         on_end(node, outcome)
     };

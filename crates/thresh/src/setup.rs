@@ -73,6 +73,7 @@ pub fn configure(
         out: std::path::absolute(&job.assembly.out)?,
         first_out: FirstOut::of(&job.assembly.out).ok(),
         objection: None,
+        resumed: None,
         force: job.assembly.force,
         forfeited: None,
         published: None,

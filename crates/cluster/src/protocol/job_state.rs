@@ -217,6 +217,8 @@ pub struct Success {
     pub only_host: Option<String>,
     /// In a node's own outcome, whether its host is that one. The saved reads of other hosts are then the second copy.
     pub is_only_here: bool,
+    /// The most that any member's record has said.
+    pub keeping: crate::Keeping,
 }
 
 /// How a job ended.

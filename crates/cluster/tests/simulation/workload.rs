@@ -271,6 +271,7 @@ impl Workload {
             cram_reference: None,
             first_out: None,
             objection: None,
+            resumed: None,
             threads: self.threads,
             memory: if self.has_unequal_memory { UNEQUAL_MEMORY[incarnation as usize % 3] } else { self.memory },
             send_budget: self.send_budget,

@@ -15,6 +15,7 @@ use thresh_cluster::{BEFORE_READER, Config, Declared, SourceKind};
 use thresh_files::MarkedFolder;
 
 use super::decide::{self, Command, Decision, Inputs, decide};
+use super::discard::keeping;
 use super::results::Receipt;
 use super::{Cleanup, Found, Identity, Launcher, Placement, Record, Scope, Stage};
 use crate::args::Job;
@@ -264,6 +265,8 @@ impl Attempt {
         let config = setup::configure(job, peers, self.inputs.clone(), identity.mark().job, resources)?;
         let mut config = Config { forfeited: claims.forfeited, published: claims.published, ..config };
         config.objection.clone_from(&self.objection);
+        config.resumed =
+            self.resumed.as_ref().and_then(|it| Some((it.manifests.first()?.id, keeping(&it.record, identity))));
         // A name does not vouch for the closed streams of another command, since it may be used again for the next sample.
         if record.command != Some(identity.command) && !job.cluster.use_saved_pipes {
             config.unconfirmed_streams.clone_from(&job.cluster.stream);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
-use thresh_cluster::{Declared, Outcome, SourceKind};
+use thresh_cluster::{Declared, Keeping, Outcome, SourceKind};
 use thresh_files::Lock;
 use thresh_reads::{Input, Stamp};
 
@@ -233,8 +233,15 @@ fn is_only_copy(found: &Found) -> bool {
 /// Whether a command's result makes a folder of its job needless. An only copy stays if the user has had it kept, or if the
 /// command has just borrowed it from an unfinished job, to count or to evaluate.
 pub(super) fn success_frees(found: &Found, identity: &Identity) -> bool {
-    let is_borrowed = !identity.assembles && found.record.command != Some(identity.command);
-    found.record.stage != Stage::Kept && !is_borrowed || !is_only_copy(found)
+    keeping(&found.record, identity) == Keeping::None || !is_only_copy(found)
+}
+
+pub(super) fn keeping(record: &Record, identity: &Identity) -> Keeping {
+    match record.stage {
+        Stage::Kept => Keeping::Kept,
+        _ if !identity.assembles && record.command != Some(identity.command) => Keeping::Borrowed,
+        _ => Keeping::None,
+    }
 }
 
 /// Moves a node's batches and checkpoints to another folder of the same job, and removes what is left.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Disk, File, Node};
+use thresh_cluster::{Disk, File, Keeping, Node};
 use thresh_files::NodeFiles;
 
 use super::{Backup, Found, Identity, Record, Stage, discard};
@@ -94,6 +94,16 @@ impl NodeDisk {
     pub fn note_seal(&self, node: &Node) {
         let Some(checksums) = node.sealed().borrow().clone() else { return };
         let _ = self.amend(|it| (it.stage, it.checksums) = (it.stage.max(Stage::Sealed), checksums));
+    }
+
+    /// Makes the record say what those of other nodes do. It may have been begun on an empty disk.
+    pub fn note_keeping(&self, keeping: Keeping) {
+        let noted = self.amend(|record| match keeping {
+            _ if keeping <= discard::keeping(record, &self.placement.identity) => {}
+            Keeping::Kept => (record.stage, record.taken_up_by) = (Stage::Kept, Some(self.placement.identity.command)),
+            _ => record.command = None,
+        });
+        noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
     }
 
     /// Notes that the job with this id has succeeded and needs its reads no more, unless they are to stay. Gives `false` if

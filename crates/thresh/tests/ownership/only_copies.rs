@@ -121,3 +121,27 @@ fn an_assembly_does_not_replace_an_evaluation() {
     sandbox.run("evaluate -t 1 --assembly out/contigs.fa -o judged 0.fq");
     assert!(sandbox.fail(&format!("{ASSEMBLE} --force -o judged 0.fq")).contains("never replaces"));
 }
+
+#[test]
+fn a_peer_that_has_lost_its_folder_keeps_its_new_copies_of_kept_reads() {
+    let (sandbox, command) = (sandbox(), format!("{ASSEMBLE} --job-name s --batch-size 1K --state-dir s# -o out 0.fq"));
+    assert_eq!(codes(sandbox.start_peers(&command, &["--keep-state"; 3])), [0; 3]);
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
+    for lost in ["s2", "s1", "s0"] {
+        fs::remove_dir_all(sandbox.path(lost)).unwrap();
+        assert_eq!(codes(sandbox.start_peers(&command, &["--force"; 3])), [0; 3]);
+        assert_eq!(copies(&sandbox, lost), 1);
+    }
+}
+
+#[test]
+fn a_peer_that_has_lost_its_folder_does_not_let_kept_reads_replace_a_result_of_others() {
+    let (sandbox, command) = (sandbox(), format!("{ASSEMBLE} --job-name s --state-dir s# -o out#"));
+    assert_eq!(codes(sandbox.start_peers(&format!("{command} --keep-state"), &["", "0.fq", "0.fq"])), [0; 3]);
+    fs::rename(sandbox.path("1.fq"), sandbox.path("0.fq")).unwrap();
+    sandbox.run(&format!("{ASSEMBLE} --force -o out0 0.fq"));
+    let contigs = sandbox.read("out0/contigs.fa");
+    fs::remove_file(sandbox.path("0.fq")).and_then(|()| fs::remove_dir_all(sandbox.path("s0"))).unwrap();
+    assert_eq!(codes(sandbox.start_peers(&format!("{command} --force"), &["", "0.fq", "0.fq"])), [1; 3]);
+    assert!(sandbox.logs().contains("may be another sample's") && sandbox.read("out0/contigs.fa") == contigs);
+}

@@ -25,7 +25,8 @@ use super::inventory::BatchInventory;
 use super::reconcile::Reconciled;
 use super::{FileCache, Ingest};
 use crate::protocol::job_state::Outcome;
-use crate::source::{Declared, FileIdentity, Source, SourceId, SourceKind};
+use crate::provenance::ReadLane;
+use crate::source::{Declared, FileIdentity, Source, SourceChecksum, SourceId, SourceKind};
 
 /// Files that have been read through and found to agree. Each comes with its stamp and the digest of the saved batches
 /// that it matched, so that a later epoch need not read it once more.
@@ -46,6 +47,9 @@ impl Ingest<'_> {
         };
         if let Some(reason) = self.config.objection.as_ref().filter(|_| sources.iter().zip(inventories).any(is_gone)) {
             return Err(self.reporter.fail(Outcome::Refused(reason.clone())));
+        }
+        for (source, inventory) in sources.iter().zip(inventories).filter(|&it| it.1.was_missed && is_gone(it)) {
+            self.hold_against_old_result(source, inventory.is_complete().then(|| reconciled.held(source)))?;
         }
         if sources.iter().zip(inventories).all(|(source, it)| it.to_compare(reconciled.held(source)).next().is_none()) {
             return Ok(false);
@@ -103,6 +107,28 @@ impl Ingest<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Fails the job if the saved reads of a file that is gone would replace a result of other reads at that path. A node that
+    /// has the job's record has asked that before it started.
+    fn hold_against_old_result(&self, source: &Source, saved: Option<SourceChecksum>) -> Result<()> {
+        let (config, name) = (self.config, &source.declared.name);
+        let is_due = config.spec.own_inputs && config.keeping_of(self.updates.job()).is_none();
+        let Some(old) = is_due.then(|| crate::out::reads_of_forfeited(config)).flatten() else { return Ok(()) };
+        let differs = |lane: &ReadLane| {
+            source.facts().is_some_and(|it| it.fingerprint != lane.fingerprint)
+                || lane.batch_size == source.declared.batch_size && saved.is_some_and(|it| it != lane.checksum)
+        };
+        let paths = source.declared.files().map(str::to_owned);
+        let mut namesakes = old.files.iter().filter(|it| it.paths == paths).peekable();
+        if namesakes.peek().is_none() || !namesakes.all(differs) {
+            return Ok(());
+        }
+        Err(self.reporter.fail(Outcome::Refused(format!(
+            "{} was not made of the reads that the job has saved as {name}, which may be another sample's; restore that file, \
+             or to use these all the same, move that result away",
+            crate::out::describe_place(config, &config.out)
+        ))))
     }
 
     fn drop_batches(&self, source: SourceId) -> Result<()> {

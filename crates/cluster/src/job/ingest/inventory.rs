@@ -30,6 +30,8 @@ pub(super) struct BatchInventory {
     pub read_error: Option<String>,
     /// Whether some member that has named the file now sees one of another size, or with other ends, in its place.
     pub has_changed: bool,
+    /// Whether the command of some member has named the file and not found it.
+    pub was_missed: bool,
     /// The node that has shown the file with a new stamp, and that stamp. See [`crate::protocol::job_state::Touched`].
     pub touched: Option<(usize, Stamp)>,
     /// The digests of saved batches with which some member knows the file with that stamp to agree.
@@ -63,6 +65,7 @@ impl BatchInventory {
             readers: stamp.map(|stamp| (stamp, [rank].into_iter().collect())).into_iter().collect(),
             read_error: None,
             has_changed: false,
+            was_missed: false,
             touched: None,
             agrees_with: BTreeSet::new(),
             is_awaited: false,
@@ -90,6 +93,7 @@ impl BatchInventory {
             lacks_digests: self.lacks_digests || other.lacks_digests,
             read_error: self.read_error.or(other.read_error),
             has_changed: self.has_changed || other.has_changed,
+            was_missed: self.was_missed || other.was_missed,
             touched: self.touched.or(other.touched),
             is_awaited: self.is_awaited || other.is_awaited,
             sound_since: self.sound_since.into_iter().chain(other.sound_since).min(),

@@ -230,6 +230,8 @@ impl Ingest<'_> {
             }
         }
         store.retry_unreadable();
+        let missed = self.config.inputs.iter().filter(|it| it.kind == SourceKind::AbsentFile);
+        let missed = BTreeSet::from_iter(missed.map(|it| &it.name));
         let (mut replicas, mut own) = (Vec::new(), Vec::new());
         for source in sources {
             let has_digests = store.select_versions(source).is_some();
@@ -247,6 +249,7 @@ impl Ingest<'_> {
             inventory.read_error = read_error;
             inventory.dropped_before = [store.dropped_before(source.id); 2];
             inventory.has_changed = changed.contains(&source.id);
+            inventory.was_missed = missed.contains(&source.declared.name);
             inventory.is_awaited = arguments.awaited_pipes.contains_key(&source.id);
             inventory.touched = arguments.touched.get(&source.id).copied();
             if let Some((_, stamp)) = inventory.touched {

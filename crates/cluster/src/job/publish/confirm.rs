@@ -86,7 +86,9 @@ pub(super) fn list_published(
 pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Result<Option<Confirmed>> {
     let (member, team, config) = (out.member, &out.member.team, out.config);
     let remembered = own.lock().clone();
-    let latest = team.all_reduce(remembered.as_ref().map(|it| it.outline.clone()), Ord::max)?;
+    let known =
+        (remembered.as_ref().map(|it| it.outline.clone()), config.keeping_of(out.updates.job()).unwrap_or_default());
+    let (latest, keeping) = team.all_reduce(known, |a, b| (a.0.max(b.0), a.1.max(b.1)))?;
     let Some(outline) = latest else { return Ok(None) };
     let mut seen = remembered.filter(|it| it.outline == outline).map_or_else(Vec::new, |it| it.files);
     // The outline thus outlasts the restart of all nodes in turn.
@@ -131,6 +133,6 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
         || lacks_rack && here.racks > spread.racks;
     let may_get_copies = is_at_risk && !has_tried && are_more_here;
     let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then_some(host);
-    let success = Success { place, reads: Some(reads), files, assemblies, only_host, is_only_here: false };
+    let success = Success { place, reads: Some(reads), files, assemblies, only_host, is_only_here: false, keeping };
     Ok(Some(Confirmed { success, is_here, is_at_risk, may_get_copies }))
 }

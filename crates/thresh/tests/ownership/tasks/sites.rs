@@ -212,6 +212,8 @@ fn a_submission_waits_for_the_tasks_of_one_that_has_just_been_cancelled() {
     until("all have come", || {
         sandbox.path(folder).exists() && sandbox.list(folder).concat().matches("@n2").count() == 3
     });
+    // Meanwhile they find that the last task answers.
+    assert_eq!(codes(start(&sandbox, 1, &[4, 5], "-o other 0.fq")), [0; 2]);
     drop(first);
     sandbox.wait_for_members("-o out", 3);
     sandbox.run("submit -o out --stream late 1.fq");

@@ -63,6 +63,7 @@ fn config() -> Config {
         cram_reference: None,
         first_out: None,
         objection: None,
+        resumed: None,
         input_warnings: Vec::new(),
         threads: 1,
         memory: 0,
