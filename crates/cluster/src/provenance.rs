@@ -42,7 +42,8 @@ pub enum AssemblyVersion {
     File(Stamp),
     /// It is in parts, and their manifest has this checksum.
     Parts(u32),
-    /// It is one file with this digest. That is worked out only if some node is away, and may have to compare its copy later.
+    /// It is one file with this digest. That is worked out only if a stamp may hide an edit, or some node is away, and may have to
+    /// compare its copy later.
     Content(u64),
 }
 
@@ -82,7 +83,7 @@ impl AssemblyVersion {
     /// Whether this, the version at `path`, is known to equal those that were `evaluated`. It may read the file through.
     pub fn is_among(self, evaluated: &BTreeSet<Self>, path: &Path, on_block: impl Fn()) -> io::Result<bool> {
         let has_digest = matches!((self, evaluated.last()), (Self::File(_), Some(Self::Content(_))));
-        if evaluated.contains(&self) || !has_digest {
+        if !has_digest || evaluated.contains(&self) && !Stamp::may_hide_edit(path) {
             return Ok(evaluated.contains(&self));
         }
         let advance = || {

@@ -5,7 +5,7 @@
 //! that it still has its name.
 
 use std::fs::{File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -41,6 +41,10 @@ impl Lock {
             opened => opened?,
         };
         let is_held = try_lock(&file, access) && is_named(&folder, &name, &file)?;
+        // Some cleaners delete empty files of any age.
+        if is_held && file.metadata().is_ok_and(|it| it.len() == 0) {
+            let _ = (&file).write_all(b"\n");
+        }
         Ok(is_held.then(|| Self { folder, name, file }))
     }
 

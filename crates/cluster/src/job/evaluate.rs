@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use thresh_assembly::{Checkpoint, Context, Role, Tables};
 use thresh_evaluate::FastaFile;
 use thresh_exchange::{Interrupted, Result};
-use thresh_reads::{InputError, Stamper};
+use thresh_reads::{InputError, Stamp, Stamper};
 
 use super::context::Member;
 use super::ingest::Reads;
@@ -101,7 +101,9 @@ impl Evaluator<'_> {
             let own = Version::find(path, self.stamper).unwrap_or(None);
             let seen =
                 own.as_ref().map(|(version, paths)| (*version, Vec::from_iter(paths.iter().map(Option::is_some))));
-            let seen: Vec<_> = (0..).zip(team.all_gather(seen)?).filter_map(|(rank, it)| Some((rank, it?))).collect();
+            let doubts_stamp = seen.is_some() && Stamp::may_hide_edit(path);
+            let (seen, doubts): (Vec<_>, Vec<_>) = team.all_gather((seen, doubts_stamp))?.into_iter().unzip();
+            let seen: Vec<_> = (0..).zip(seen).filter_map(|(rank, it)| Some((rank, it?))).collect();
             let Some((first, (_, parts))) = seen.first() else {
                 return Ok(Err(format!("no node can read {}: bring back a host that has it", path.display())));
             };
@@ -112,7 +114,8 @@ impl Evaluator<'_> {
                 return Err(self.reporter.fail(Outcome::Refused(complaint)));
             }
             let mut known = BTreeSet::from_iter(versions.iter().map(|&(_, version)| version));
-            if !self.member.view.absent.is_empty() && matches!(versions[0].1, Version::File(_)) {
+            let needs_digest = !self.member.view.absent.is_empty() || doubts.contains(&true);
+            if needs_digest && matches!(versions[0].1, Version::File(_)) {
                 let digest = (*first == team.rank()).then(|| self.digest_of(path)).transpose()?;
                 known.extend(team.all_reduce(digest, Option::or)?);
             }

@@ -1,13 +1,14 @@
 //! Writes a node's batches and manifests to a second folder too, which is on another disk.
 //!
-//! The node never reads that folder. It is a node's folder like any other, so its job can be resumed from there.
+//! That is a node's folder like any other, so its job can be resumed from there. The first folder may have been damaged or rolled
+//! back, so the batches that an earlier process has left in the backup are never written over, and the node reads them too.
 //! A sync succeeds only once both folders have all that the file holds, unless the backup has been given up.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use thresh_cluster::{Disk, File};
@@ -17,6 +18,8 @@ use crate::state::NodeDir;
 
 /// The beginnings of the names of the files that cannot be made again.
 const BACKED_UP: [&str; 3] = [NodeDir::BATCHES, "manifest-", "dropped-"];
+/// The node sees those batches under names that begin with this, and so after those of its first folder.
+const EARLIER: &str = "batches-~";
 const BLOCK_BYTES: u64 = 1 << 20;
 
 pub struct Backup {
@@ -24,13 +27,28 @@ pub struct Backup {
     /// Whether its failure is the node's too. If not, the node goes on without it.
     is_needed: bool,
     is_given_up: AtomicBool,
-    /// Its files that the first folder has too.
+    /// The bytes that it may yet take, unless it is needed. The node's spills share its disk.
+    room: AtomicI64,
+    /// The files of batches that it had at the start.
+    earlier: Vec<String>,
+    /// Its other files.
     copies: Mutex<BTreeMap<String, Arc<dyn File>>>,
 }
 
 impl Backup {
-    pub fn new(disk: NodeDisk, is_needed: bool) -> Arc<Self> {
-        Arc::new(Self { disk, is_needed, is_given_up: false.into(), copies: Mutex::default() })
+    pub fn new(disk: NodeDisk, is_needed: bool, room: u64) -> io::Result<Arc<Self>> {
+        let earlier = disk.list()?.into_iter().filter(|name| name.starts_with(NodeDir::BATCHES)).collect();
+        let room = i64::try_from(room).unwrap_or(i64::MAX).into();
+        Ok(Arc::new(Self { disk, is_needed, is_given_up: false.into(), room, earlier, copies: Mutex::default() }))
+    }
+
+    pub(super) fn earlier_names(&self) -> impl Iterator<Item = String> {
+        self.earlier.iter().map(|name| format!("{EARLIER}{name}"))
+    }
+
+    /// Opens the file with one of those names.
+    pub(super) fn open_earlier(&self, name: &str) -> Option<io::Result<Arc<dyn File>>> {
+        Some(self.disk.open(name.strip_prefix(EARLIER)?))
     }
 
     /// Does something in its folder. Gives `None` if it has been given up.
@@ -60,8 +78,13 @@ impl Backup {
         let Some(copy) = (if is_backed_up { self.act(|disk| disk.open(name))? } else { None }) else {
             return Ok(first);
         };
-        self.copies.lock().insert(name.to_owned(), copy.clone());
-        let uncopied = Mutex::new(0..first.size()?);
+        let copied = if self.earlier.iter().any(|it| it == name) {
+            self.act(|_| copy.size())?.unwrap_or(0)
+        } else {
+            self.copies.lock().insert(name.to_owned(), copy.clone());
+            0
+        };
+        let uncopied = Mutex::new(copied..first.size()?);
         Ok(Arc::new(BackedUpFile { backup: self.clone(), first, copy, uncopied }))
     }
 
@@ -88,13 +111,19 @@ impl BackedUpFile {
         self.backup.act(|_| action(&*self.copy)).map(drop)
     }
 
+    fn write_to_copy(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let Backup { room, is_needed, .. } = &*self.backup;
+        let has_room = *is_needed || room.fetch_sub(bytes.len() as i64, Relaxed) >= bytes.len() as i64;
+        self.in_copy(|copy| if has_room { copy.write_at(offset, bytes) } else { Err(ErrorKind::StorageFull.into()) })
+    }
+
     fn copy_rest(&self, on_progress: &dyn Fn()) -> io::Result<()> {
         let rest = self.uncopied.lock().clone();
         for offset in rest.clone().step_by(BLOCK_BYTES as usize) {
             let mut block = vec![0; BLOCK_BYTES.min(rest.end - offset) as usize];
             // What cannot be read does not count as saved here.
             if self.first.read_at(offset, &mut block).is_ok() {
-                self.in_copy(|copy| copy.write_at(offset, &block))?;
+                self.write_to_copy(offset, &block)?;
             }
             on_progress();
         }
@@ -116,7 +145,8 @@ impl File for BackedUpFile {
         self.first.read_at(offset, bytes)?;
         let (end, rest) = (offset + bytes.len() as u64, self.uncopied.lock().clone());
         // A failure is left for the next sync to report, since the node can still supply these bytes.
-        if offset < rest.end && rest.start < end && self.in_copy(|copy| copy.write_at(offset, bytes)).is_ok() {
+        let start = offset.max(rest.start);
+        if start < end.min(rest.end) && self.write_to_copy(start, &bytes[(start - offset) as usize..]).is_ok() {
             let rest = &mut *self.uncopied.lock();
             rest.start = if offset <= rest.start { rest.start.max(end) } else { rest.start };
         }
@@ -124,7 +154,7 @@ impl File for BackedUpFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.first.write_at(offset, bytes).and_then(|()| self.in_copy(|copy| copy.write_at(offset, bytes)))
+        self.first.write_at(offset, bytes).and_then(|()| self.write_to_copy(offset, bytes))
     }
 
     fn write_back(&self, on_progress: &dyn Fn()) -> io::Result<()> {

@@ -154,10 +154,13 @@ impl NodeDisk {
 
 impl Disk for NodeDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        self.files().list()
+        Ok(self.files().list()?.into_iter().chain(self.backup.iter().flat_map(|it| it.earlier_names())).collect())
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        if let Some(earlier) = self.backup.as_ref().and_then(|it| it.open_earlier(name)) {
+            return earlier;
+        }
         let file = Disk::open(&*self.files(), name)?;
         self.backup.iter().try_fold(file, |file, backup| backup.of_file(name, file))
     }

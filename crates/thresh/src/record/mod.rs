@@ -164,6 +164,17 @@ fn digest(value: &dyn std::fmt::Debug) -> u64 {
     xxh3_64(format!("{value:?}").as_bytes())
 }
 
+/// A container may show every user as root.
+fn user_outside_containers() -> u32 {
+    let (user, map) = (rustix::process::geteuid().as_raw(), thresh_files::read_text("/proc/self/uid_map"));
+    let outside = |line: &str| {
+        let mut numbers = line.split_whitespace().map(|it| it.parse::<u32>().ok());
+        let (inside, outside, count) = (numbers.next()??, numbers.next()??, numbers.next()??);
+        Some(outside + user.checked_sub(inside).filter(|&it| it < count)?)
+    };
+    map.ok().and_then(|it| it.lines().find_map(outside)).unwrap_or(user)
+}
+
 impl Identity {
     pub fn of(job: &Job, launcher: Launcher) -> Result<Self> {
         let (mut paths, mut streams, out) = (job.assembly.paths()?, job.cluster.stream.clone(), &job.assembly.out);
@@ -189,7 +200,7 @@ impl Identity {
     /// Makes a number the [`Found::id`] of a job. Its upper half then stands for the user and the job's name, so that the folder
     /// is recognised even if it gets another owner and cannot be entered.
     pub fn folder_id(&self, number: u64) -> u64 {
-        let (name, user) = (self.name.as_deref().unwrap_or_default(), rustix::process::geteuid().as_raw());
+        let (name, user) = (self.name.as_deref().unwrap_or_default(), user_outside_containers());
         xxh3_64_with_seed(name.as_bytes(), user.into()) << 32 | u64::from(number as u32)
     }
 

@@ -5,14 +5,16 @@
 //! | OUT is stored | A backup is kept | If it fails | After a success |
 //! |---|---|---|---|
 //! | On one of the job's hosts | Always | The node's disk counts as faulty | It stays, unless the files can be read again and are not to be kept |
-//! | Elsewhere, as far as can be seen | If the job has a stream | The node warns, and goes on | It goes |
+//! | Elsewhere, as far as can be seen | If the job has a stream | The node warns, and goes on. So it does beyond half of the free room | It goes |
+
+use std::time::Duration;
 
 use anyhow::Result;
 use thresh_cluster::Outcome;
 use thresh_files::{Access, Lock};
 
 use super::peer_list::PeerList;
-use super::state_place;
+use super::{spares, state_place};
 use crate::args::Job;
 use crate::end::End;
 use crate::lock::{FolderLock, TIME_TO_DIE};
@@ -33,18 +35,29 @@ impl Backups {
     pub fn begin(
         job: &Job,
         shared: &StateDir,
-        list: &PeerList,
+        (list, host): (&PeerList, &str),
         attempt: &Attempt,
         disk: &mut NodeDisk,
     ) -> Result<Option<Self>> {
         let (is_needed, has_streams) = (list.server.is_some(), !job.cluster.stream.is_empty());
         let Some(node) = disk.folder.node.filter(|_| is_needed || has_streams) else { return Ok(None) };
+        let mut nodes_here = list.nodes_by_host.get(host).cloned().unwrap_or_default();
+        nodes_here.insert(node);
         let begin = || -> Result<Self> {
             let state = state_place::for_backups(shared)?;
             let folder_lock = state.lock(&job.assembly.out, Access::Shared)?;
             let locks = (state.lock_task(list.id, node, TIME_TO_DIE)?, folder_lock);
             Cleanup { earlier: None, ..attempt.cleanup() }.give_up_all_in(&state);
-            disk.backup = Some(Backup::new(NodeDisk::open(&state, &attempt.placement, node)?, is_needed));
+            // The host may have run other nodes in earlier steps. A folder that cannot be moved stays where it is.
+            for other in state.folders()?.iter().filter(|it| it.id == list.id) {
+                if let Some(number) = other.node.filter(|it| !nodes_here.contains(it))
+                    && let Ok(_lock) = state.lock_task(list.id, number, Duration::ZERO)
+                {
+                    let _ = spares::unite(&state.folder(list.id, Some(node)), other);
+                }
+            }
+            let room = state.free_bytes() / 2 / nodes_here.len() as u64;
+            disk.backup = Some(Backup::new(NodeDisk::open(&state, &attempt.placement, node)?, is_needed, room)?);
             Ok(Self { state, locks, server: list.server.clone(), has_streams })
         };
         match unless_hung(job, begin) {

@@ -32,7 +32,7 @@ pub const TIME_TO_LEAVE: Duration = Duration::from_secs(15);
 /// steps which start together, one sees the other.
 ///
 /// A step is in the way if any node answers that is listed in `shared`. If this step is a retry of that, it takes most of them,
-/// since tasks live on where Slurm has given a host up. One of another Slurm job also is if most of its tasks still listen, as
+/// since tasks live on where Slurm has given a host up. Any [rival](Rendezvous::rivals) also is if most of its tasks still listen, as
 /// they do while they meet or are suspended.
 pub fn refusal(shared: &StateDir, secret_file: &Path, rendezvous: &Rendezvous, step: &Step) -> Option<String> {
     let text = thresh_files::read_own(shared.path(), PEERS).unwrap_or_default();
@@ -43,7 +43,9 @@ pub fn refusal(shared: &StateDir, secret_file: &Path, rendezvous: &Rendezvous, s
     let (is_a_retry, result) = (rendezvous.follows_step_of(step.job), || out::held(shared.path().parent()?).ok());
     let (first_result, mut obstacle) = (result(), None);
     while began.elapsed() < TIME_TO_LEAVE && rendezvous.list().is_none() {
-        let rivals = Vec::from_iter(rendezvous.rivals(step.job).into_iter().filter(|it| do_most_listen(&it.addresses)));
+        let rivals = Vec::from_iter(
+            rendezvous.rivals(step.job, &listing.addresses).into_iter().filter(|it| do_most_listen(&it.addresses)),
+        );
         let answering = || {
             let (alive, asked) = ask(&listing, secret_file).ok()?;
             alive.first().filter(|_| !is_a_retry || 2 * alive.len() > asked).cloned()

@@ -126,7 +126,10 @@ fn take_part(job: &Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> 
     }
 
     let mut disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
-    let backups = task.saves_in_out().then(|| Backups::begin(job, &shared, &list, &attempt, &mut disk)).transpose()?;
+    let backups = task
+        .saves_in_out()
+        .then(|| Backups::begin(job, &shared, (&list, &step.node_name), &attempt, &mut disk))
+        .transpose()?;
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress };
     let mut end = node.run(attempt.pipes, hook)?;
     if matches!(end.outcome, Outcome::Failed(_)) && missed.has_succeeded() {

@@ -133,6 +133,7 @@ pub struct PeerList {
     pub may_pass: bool,
     /// The host that serves OUT to the others, if it is one of the job's and they save their reads there.
     pub server: Option<String>,
+    pub nodes_by_host: BTreeMap<String, BTreeSet<usize>>,
 }
 
 impl Registration {
@@ -188,7 +189,22 @@ impl PeerList {
         let id = resumed.map_or(needs.new_id, |it| it.id);
         let server = all.values().find(|it| it.findings.stores_out).map(|it| host_of_disk(&it.disk).to_owned());
         let server = server.filter(|_| all.values().any(|it| !it.findings.stores_out));
-        Self { peers, tasks: places, id, is_resumed: resumed.is_some(), home, refusal, loss, may_pass: false, server }
+        let mut nodes_by_host = BTreeMap::<_, BTreeSet<_>>::new();
+        for (task, place) in &places {
+            nodes_by_host.entry(host_of_disk(&all[task].disk).to_owned()).or_default().insert(place.node);
+        }
+        Self {
+            nodes_by_host,
+            peers,
+            tasks: places,
+            id,
+            is_resumed: resumed.is_some(),
+            home,
+            refusal,
+            loss,
+            may_pass: false,
+            server,
+        }
     }
 
     /// The list of a step in which too many tasks cannot start.

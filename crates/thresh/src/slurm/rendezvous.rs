@@ -5,7 +5,7 @@
 //! A task that cannot start registers without an address, so that the others need not wait for it.
 //!
 //! The folder is named for the Slurm job, the number of times that it has been requeued, and the step. So the addresses
-//! of an earlier attempt are never taken for current. A registration is an empty file whose name holds all of its data,
+//! of an earlier attempt are never taken for current. A registration is a file whose name holds all of its data,
 //! and a waiting task only lists the folder. That is one request to the file server, and unlike a test for one name, NFS
 //! does not answer it from its cache of missing files. A task that has [`Findings`], which is rare, writes those first.
 //!
@@ -47,7 +47,7 @@ fn folders_in(shared: &std::path::Path) -> impl Iterator<Item = MarkedFolder> {
         .map(|it| MarkedFolder::at(it.path()))
 }
 
-/// A step of another Slurm job whose tasks have met in the same OUT, or are meeting there.
+/// Another step whose tasks have met in the same OUT, or are meeting there.
 pub struct Rival {
     pub addresses: Vec<String>,
     /// Whether it has yet to draw up its list, and would wait for this step to give way.
@@ -79,15 +79,20 @@ impl Rendezvous {
         names.any(|name| name.starts_with(&format!("{FOLDER_PREFIX}{job}.")))
     }
 
-    /// The steps of other Slurm jobs than this that have not been refused.
-    pub fn rivals(&self, job: u64) -> Vec<Rival> {
+    /// The other steps that have not been refused. One of this Slurm job counts only unless it has got as far as to be `listed`,
+    /// since it may then be a failed attempt whose tasks are frozen.
+    pub fn rivals(&self, job: u64, listed: &str) -> Vec<Rival> {
         let describe = |folder: MarkedFolder| {
             let is_own = folder.path().file_name()?.to_str()?.starts_with(&format!("{FOLDER_PREFIX}{job}."));
-            let (names, is_lower) = (folder.list().ok().filter(|_| !is_own)?, folder.path() < self.folder.path());
+            let (names, is_lower) = (
+                folder.list().ok().filter(|_| folder.path() != self.folder.path())?,
+                folder.path() < self.folder.path(),
+            );
             let addresses = names.iter().filter_map(|name| Some(Registration::from_file_name(name)?.1.address));
             let list = Self { folder, ..self.clone() }.list();
             let rival = Rival { addresses: addresses.collect(), goes_first: is_lower && list.is_none() };
-            list.is_none_or(|it| it.refusal.is_none()).then_some(rival)
+            let is_last_attempt = is_own && listed.lines().any(|line| rival.addresses.iter().any(|it| it == line));
+            (!is_last_attempt && list.is_none_or(|it| it.refusal.is_none())).then_some(rival)
         };
         self.folder.path().parent().into_iter().flat_map(folders_in).filter_map(describe).collect()
     }
@@ -142,7 +147,7 @@ impl Rendezvous {
         if registration.findings != Findings::default() {
             leave(&format!("{FINDINGS_PREFIX}{}", self.task), &serde_json::to_vec(&registration.findings)?)?;
         }
-        leave(&own_name, b"")?;
+        leave(&own_name, b"\n")?;
         let (began, mut last_arrival, mut present) = (Instant::now(), Instant::now(), 0);
         loop {
             let names = self.folder.list().with_context(|| format!("cannot list {place}"))?;

@@ -42,7 +42,7 @@ fn await_end_of_most(state: &StateDir, job: &Found) -> Result<()> {
 }
 
 /// Leaves the work of both folders, and the later manifest, in `own`.
-fn unite(own: &NodeDir, spare: &NodeDir) -> Result<()> {
+pub fn unite(own: &NodeDir, spare: &NodeDir) -> Result<()> {
     if spare.mark()?.is_none() {
         return Ok(());
     }

@@ -157,3 +157,19 @@ fn peers_that_share_too_small_a_disk_are_refused_at_once() {
     sandbox.run_with_own_mounts(&script);
     assert!(sandbox.logs().contains("the saved reads need about"));
 }
+
+#[test]
+fn an_edit_of_an_evaluated_assembly_is_seen_without_a_time_of_change() {
+    let sandbox = sandbox();
+    reads_and_edit(&sandbox);
+    let run = |task: &str| {
+        let mut command = sandbox.command(&format!("{task} -t 1 -o out --assembly expected/contigs.fa reads.fq"));
+        codes(vec![sandbox.spawn(sandbox.on_filesystem(&mut command, "fuse").env("TIMES", "one"))])[0]
+    };
+    assert_eq!(["evaluate", "check"].map(run), [0, 0]);
+    let file = File::open(sandbox.path("expected/contigs.fa")).unwrap();
+    let time = file.metadata().unwrap().modified().unwrap();
+    sandbox.write("expected/contigs.fa", sandbox.read("expected/contigs.fa").replace('A', "G"));
+    file.set_modified(time).unwrap();
+    assert_eq!(run("check"), 1);
+}

@@ -1,9 +1,11 @@
 //! State that cannot be used does not count as absent, since other reads would then take the place of acknowledged ones.
 
 use std::fs;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
-use crate::common::users::{NEIGHBOUR, STICKY, TwoUsers, give};
+use crate::common::users::{NEIGHBOUR, STICKY, TwoUsers, USER, give};
 use crate::common::{Running, Sandbox, codes, until};
 
 const JOB: &str = "assemble -k 21 --min-count 1 --unitigs -t 1 --job-name s --stream s --pause-limit 20 -o out";
@@ -86,4 +88,26 @@ fn a_jobs_folder_that_has_got_another_owner_is_told_from_a_colleagues() {
     until("the nodes to die", || sandbox.processes().is_empty());
     give(sandbox.node_folders("scratch")[0].parent().unwrap(), 0, 0o700);
     (0..2).for_each(|_| assert!(sandbox.fail(&command).contains("belongs to another user")));
+}
+
+#[test]
+fn a_colleagues_job_is_passed_over_though_containers_show_both_users_as_root() {
+    let Some(users) = TwoUsers::if_root() else { return };
+    let sandbox = users.sandbox();
+    sandbox.write_shares_of_reads(1);
+    give(&sandbox.path(""), 0, STICKY);
+    for user in [NEIGHBOUR, USER] {
+        let tasks = sandbox.tasks(
+            0,
+            &[1, 2],
+            &format!("assemble -k 21 --unitigs -t 1 --keep-state --state-dir . -o {user} 0.fq"),
+        );
+        let start = |task: &Command| {
+            let mut command = Command::new("unshare");
+            command.arg("--map-root-user").arg(task.get_program()).args(task.get_args()).uid(user).gid(user);
+            command.envs(task.get_envs().filter_map(|(name, value)| Some((name, value?))));
+            sandbox.spawn(command.current_dir(sandbox.path("")))
+        };
+        assert_eq!(codes(tasks.iter().map(start).collect()), [0; 2]);
+    }
 }

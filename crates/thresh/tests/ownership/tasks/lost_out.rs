@@ -93,3 +93,49 @@ fn a_job_goes_on_without_its_backups_if_out_is_not_on_one_of_its_hosts() {
     assert!(sandbox.logs().contains("keeps no backup"));
     sandbox.assert_same("out", "expected", "without backups");
 }
+
+/// Leaves the job killed with its first stream closed.
+fn close_early(sandbox: &Sandbox, step: (usize, [usize; 3]), before: impl FnOnce()) {
+    let _tasks = start(sandbox, step, 99, STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream late --no-close 1.fq");
+    before();
+    sandbox.run("submit -o out --stream early 0.fq");
+}
+
+#[track_caller]
+fn assert_keeps_early(sandbox: &Sandbox, tasks: Vec<Running>) {
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.fail("submit -o out --stream early 2.fq");
+    ["early 0.fq", "late 1.fq"].iter().for_each(|it| drop(sandbox.run(&format!("submit -o out --stream {it}"))));
+    assert_eq!(codes(tasks), [0; 3]);
+    sandbox.assert_same("out", "expected", "with the backups");
+}
+
+#[test]
+fn the_backups_make_good_an_out_that_is_rolled_back_or_damaged() {
+    for is_rolled_back in [true, false] {
+        let sandbox = sandbox();
+        close_early(&sandbox, (0, [1, 2, 3]), || sandbox.copy_synced("out", "nightly"));
+        if is_rolled_back {
+            sandbox.copy_synced("nightly", "out");
+        }
+        let files = sandbox.node_folders("out/state").into_iter().flat_map(|it| fs::read_dir(it).unwrap().flatten());
+        for file in files.filter(|it| !is_rolled_back && it.file_name().to_string_lossy().starts_with("batches-")) {
+            fs::write(file.path(), vec![0; file.metadata().unwrap().len() as usize]).unwrap();
+        }
+        assert_keeps_early(&sandbox, start(&sandbox, (1, [2, 3, 1]), 99, STREAMS));
+    }
+}
+
+#[test]
+fn a_host_that_has_run_two_nodes_in_turn_has_one_backup() {
+    let sandbox = sandbox();
+    let first = start(&sandbox, (0, [1, 2, 3]), 99, STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream late --no-close 1.fq");
+    drop(first);
+    close_early(&sandbox, (1, [2, 3, 4]), || ());
+    fs::remove_dir_all(sandbox.path("out")).unwrap();
+    assert_keeps_early(&sandbox, resume(&sandbox, [1, 2, 3], STREAMS));
+}

@@ -12,6 +12,11 @@ fn start(sandbox: &Sandbox, step: usize, hosts: &[usize], args: &str) -> Vec<Run
     tasks.into_iter().map(|mut task| sandbox.spawn(&mut task)).collect()
 }
 
+fn delete_empty_files(sandbox: &Sandbox) {
+    let mut cleaner = std::process::Command::new("find");
+    assert!(cleaner.arg(sandbox.path("")).args(["-type", "f", "-empty", "-delete"]).status().unwrap().success());
+}
+
 fn wipe(sandbox: &Sandbox, hosts: &[usize]) {
     hosts.iter().for_each(|host| fs::remove_dir_all(sandbox.path(&format!("host-{host}"))).unwrap());
 }
@@ -122,8 +127,7 @@ fn a_job_that_is_suspended_keeps_its_reads_from_a_second_submission() {
 fn a_job_resumes_after_a_cleaner_has_deleted_all_empty_files() {
     let sandbox = sandbox();
     super::interrupt(&sandbox, 0, &[1, 2, 3], "0.fq");
-    let mut cleaner = std::process::Command::new("find");
-    assert!(cleaner.arg(sandbox.path("")).args(["-type", "f", "-empty", "-delete"]).status().unwrap().success());
+    delete_empty_files(&sandbox);
     super::assert_resumes(&sandbox, 1, &[1, 2, 3]);
 }
 
@@ -183,7 +187,13 @@ fn a_second_submission_is_refused_before_the_first_has_listed_its_peers() {
     fs::remove_file(sandbox.path("out/state/peers")).unwrap();
     fs::remove_dir_all(sandbox.path("out/state/job-*/hosts")).unwrap();
     first.iter().for_each(|it| kill_process(Pid::from_child(&it.0), Signal::STOP).unwrap());
+    delete_empty_files(&sandbox);
     super::assert_all_refuse(&sandbox, submit(&sandbox, 2), "in use by a running job");
+    super::assert_all_refuse(
+        &sandbox,
+        start(&sandbox, 1, &[4, 5], "-o out --state-dir other 0.fq"),
+        "which answers at",
+    );
 }
 
 #[test]
