@@ -1,14 +1,15 @@
-# A command whose file was missing gave the last sample's contigs
+# A command whose file is missing gives the last sample's contigs (open)
 
 **Found by.** An independent tester of the documented limits, a model.
 
 **How it showed.** A job was killed, and its file was removed. The staging of the next sample at that path failed, and the same command published the first sample, with a warning in the log.
 
-**Cause.** An interrupted command that was run again counted as meaning the reads that it had saved. But the same disks and the same command are left by a user who deletes a file once it is saved, and resumes after a crash.
+**Cause.** An interrupted command that is run again counts as meaning the reads that it has saved.
 
-**Fix.** A refusal is safe in both histories. Saved reads stand in for a file only if a result shows them to be the ones meant, or on the user's word. The message names `--use-saved-pipes`.
-The example script gives that word for a job that its own submission has begun. Under `srun` the tasks decide once, from the findings of all: a host that lacks the file is not heard while any other sees it.
+**What no fix can do.** Two histories leave the same disks and the same command. In the other, the user has deleted the file once `status` said `saved`, and resumes after a crash. The manual of `4d8eec97` promises that this works.
 
-**Test.** `an_interrupted_command_whose_file_is_gone_needs_the_users_word`, which exited with 0 without the fix, and the table in `record/decide/tests.rs`.
+**What was tried.** For a while such a command was refused unless it had a `--job-name` or `--use-saved-pipes`. That mended the first history, and refused the second, as well as a requeued job of the example script on one host.
+It was undone, since ordinary use must need no new option. A name or an OUT for each sample tells the two apart.
 
-**Cost.** To resume a job without a name after its file has been deleted takes `--use-saved-pipes`.
+**Test.** `the_saved_reads_of_a_file_serve_only_a_command_that_is_known_to_mean_them` pins the second history.
+[The script](../../tests/known/hosts/missing-file-gives-the-last-samples-contigs.py) is expected to fail.

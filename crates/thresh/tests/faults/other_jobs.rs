@@ -189,7 +189,9 @@ fn the_folder_of_a_node_that_missed_the_end_does_not_revive_the_job() {
     let mut job = finished_without_a_node(true);
     let left = state_of(&job, [0, 1]);
     let files = [0, 1].into_iter().flat_map(|node| fs::read_dir(job.disk(node)).into_iter().flatten().flatten());
-    let is_record = |it: fs::DirEntry| it.file_name() == "record.json" || it.metadata().unwrap().len() == 0;
+    let is_record = |it: fs::DirEntry| {
+        it.file_name() == "record.json" || it.file_name().to_string_lossy().starts_with(".thresh-job-")
+    };
     assert!(left.len() <= 2 && left.iter().all(|path| path.is_dir()) && files.into_iter().all(is_record), "{left:?}");
 
     job.start_all();

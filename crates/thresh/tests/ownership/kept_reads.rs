@@ -145,13 +145,10 @@ fn a_job_that_was_killed_before_its_first_manifest_does_not_lend_its_command_to_
             .filter(|it| is_later(&it.file_name().to_string_lossy()))
             .for_each(|it| fs::remove_file(it.path()).unwrap());
     }
-    let command = || sandbox.json("kept/job-*/node-0/record.json")["command"].as_u64().unwrap();
-    let first = command();
     interrupt("b", 2);
-    assert_ne!(command(), first);
     fs::remove_file(sandbox.path("reads.fq")).unwrap();
     assert_doubts(&sandbox, &format!("{args} --pause-limit 5 -o a"));
-    let _job = sandbox.start(&format!("{args} --use-saved-pipes -o b"));
+    let _job = sandbox.start(&format!("{args} -o b"));
     sandbox.wait_for_members("--state-dir kept -o b", 2);
 }
 

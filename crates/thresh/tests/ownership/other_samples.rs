@@ -88,8 +88,6 @@ fn an_interrupted_command_whose_file_is_gone_replaces_only_the_result_that_it_ha
         until("the nodes to die", || sandbox.processes().is_empty());
         is_later.then(|| run("1.fq", "--state-dir elsewhere"));
         fs::remove_file(sandbox.path("reads.fq")).unwrap();
-        assert!(sandbox.fail(&command).contains("may be another sample's"));
-        let command = format!("{command} --use-saved-pipes");
         if is_later {
             assert!(sandbox.fail(&command).contains("may be another sample's"));
         } else {

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::time::SystemTime;
 
-use crate::common::layout::edit_record;
 use crate::common::{Running, Sandbox, codes};
 
 const OPTIONS: &str = "-k 21 --min-count 1 --unitigs -t 1";
@@ -71,19 +70,4 @@ fn a_run_on_kept_reads_reports_no_fault_though_the_last_was_still_syncing_as_it_
     assert_eq!(codes(vec![sandbox.spawn(sandbox.watch_syncs(&mut first).env("SLOW_SYNC", "manifest-"))]), [0]);
     sandbox.run(&format!("{job} --force"));
     assert_eq!(sandbox.json("out/run.json")["faults"], serde_json::json!([]));
-}
-
-/// The next sample may have failed to arrive at that path.
-#[test]
-fn an_interrupted_command_whose_file_is_gone_needs_the_users_word() {
-    let (sandbox, command) = (Sandbox::new(), format!("assemble {OPTIONS} --state-dir state -o out 0.fq"));
-    sandbox.write_shares_of_reads(1);
-    sandbox.run(&format!("{command} --keep-state"));
-    // Only the results and this note tell state that was kept from state that a kill has left.
-    sandbox.node_folders("state").iter().for_each(|it| edit_record(it, "stage", "Sealed"));
-    fs::rename(sandbox.path("out"), sandbox.path("expected")).unwrap();
-    fs::remove_file(sandbox.path("0.fq")).unwrap();
-    assert!(sandbox.fail(&command).contains("if you mean those, add --use-saved-pipes"));
-    sandbox.run(&format!("{command} --use-saved-pipes"));
-    sandbox.assert_same("out", "expected", "on the user's word");
 }

@@ -205,9 +205,8 @@ fn has_same_inputs(command: &Command, declared: &[Declared], job: &Found) -> boo
 
 /// Says why the job's saved reads may be another sample's than the command means, if it cannot compare them and they may.
 ///
-/// A command means the reads of the results that it names, but for one that it had set out to replace when it was interrupted. If
-/// those do not say, it takes the user's word, or the result that the state folder lies in. That the very same command has saved
-/// the reads shows nothing, since the next sample may have failed to arrive at that path.
+/// A command that was interrupted, even as it cleared its job away, means what it had begun with, unless a result of other
+/// reads has come since. Any other means the reads of the results that it names. If those do not say, it takes the user's word, or the result that the state folder lies in.
 fn doubt(command: &Command, inputs: &Inputs, job: &Found) -> Option<String> {
     let (record, place) = (&job.record, job.path.display());
     // The job would end at once, without waiting to see whether a client brings another sample.
@@ -232,8 +231,8 @@ pub fn doubt_of(command: &Command, job: &Found, name: &str) -> Option<String> {
     let is_any_later = command.receipts.iter().any(is_later);
     let is_vouched_for = command.use_saved_pipes || command.folder.is_some() || identity.name.is_some();
     let lies_in_its_result = || command.receipt_of_state.as_ref().is_some_and(|it| it.is_of(job) == Some(true));
-    let was_replacing_them = is_same_command && record.stage != Stage::Kept && !is_any_later;
-    match command.has_results_of(job).filter(|&are_its| are_its || !was_replacing_them) {
+    match command.has_results_of(job) {
+        verdict if is_same_command && record.stage != Stage::Kept && (verdict != Some(false) || !is_any_later) => None,
         Some(true) => None,
         None if is_vouched_for || lies_in_its_result() => None,
         None => Some(format!(

@@ -221,7 +221,7 @@ fn a_job_is_replaced_only_for_other_inputs() {
         (&[NO_MANIFEST, EDITED, OTHER_OUT], Begins),
         (&[NO_MANIFEST, NO_BATCHES, EDITED, OTHER_OUT, PEERS], Begins),
         (&[NO_MANIFEST, PEERS], Resumes(1)),
-        (&[NO_MANIFEST, NO_BATCHES, GONE, PEERS, NAME], Resumes(1)),
+        (&[NO_MANIFEST, NO_BATCHES, GONE, PEERS], Resumes(1)),
         (&[NO_MANIFEST, NO_BATCHES, GONE, PEERS, OTHER_OUT], DOUBT),
         (&[NO_MANIFEST, NO_BATCHES, SRUN], Resumes(1)),
         (&[PEERS, |it| it.declared.clear()], IsRefused("now names none")),
@@ -272,14 +272,11 @@ fn a_job_is_found_on_any_number_of_nodes() {
 #[test]
 fn the_saved_reads_of_a_file_serve_only_a_command_that_is_known_to_mean_them() {
     check(&[
-        (&[GONE], DOUBT),
-        (&[GONE, WORD], Resumes(1)),
-        (&[GONE, NAME], Resumes(1)),
-        (&[GONE, FORCE, OTHER_RESULT], IsRefused("if you mean those, add --use-saved-pipes")),
-        (&[GONE, FORCE, OTHER_RESULT, WORD], Resumes(1)),
+        (&[GONE], Resumes(1)),
+        (&[GONE, FORCE, OTHER_RESULT], Resumes(1)),
         (&[GONE, OTHER_OUT], DOUBT),
         (&[GONE, OTHER_ASSEMBLY], DOUBT),
-        (&[GONE, SPENT, PEERS, NAME], Resumes(1)),
+        (&[GONE, SPENT, PEERS], Resumes(1)),
         (&[GONE, KEPT], DOUBT),
         (&[GONE, KEPT, WORD], Resumes(1)),
         (&[GONE, KEPT, ITS_RESULT], Resumes(1)),
@@ -322,7 +319,7 @@ fn so_do_those_of_a_stream() {
 fn of_several_jobs_a_command_means_its_own_or_that_of_its_result_or_the_latest() {
     check(&[
         (&[NEXT_SAMPLE, OTHER_OUT], Resumes(2)),
-        (&[NEXT_SAMPLE, FIRST_OUT, GONE, WORD], Resumes(1)),
+        (&[NEXT_SAMPLE, FIRST_OUT, GONE], Resumes(1)),
         (&[NEXT_SAMPLE, OTHER_OUT, GONE, ITS_RESULT], Resumes(1)),
         (&[NEXT_SAMPLE, OTHER_OUT, GONE, WORD], Resumes(2)),
         (&[NEXT_SAMPLE, OTHER_OUT, GONE, |it| it.command.folder = Some(1)], Resumes(1)),
