@@ -121,6 +121,8 @@ fn take_part(job: &Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> 
     let listing_lock = shared.write_peers(&config, &rendezvous.addresses(&list), place.node)?;
     if shows_progress {
         cleanup.tidy_home(&shared, None);
+        // Every later step would have to ask whether their tasks are still there.
+        rendezvous.remove_earlier();
         tracing::info!("tasks keep their state in {}", state.path().display());
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }
