@@ -55,3 +55,5 @@ result.
 | A second write to a page that a program has mapped | None | [The script](../../tests/known/hosts/edit-through-a-mapping-is-not-seen.py) is expected to fail | |
 
 **What no fix can do.** In the third case, all that the system says of the file is as if nobody had written. The edited file must be read again, and the unchanged one must not, since kept reads are promised to spare that.
+
+An assembly on such a filesystem gets a digest when it is evaluated, and `check` compares that: `an_edit_of_an_evaluated_assembly_is_seen_without_a_time_of_change`.

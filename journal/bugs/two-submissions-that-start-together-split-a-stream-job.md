@@ -11,4 +11,7 @@ That needs no locks, and also finds a suspended job that has its state on other 
 
 **Test.** `a_second_submission_is_refused_before_the_first_has_listed_its_peers`, and `of_two_submissions_that_start_together_one_runs`, which depends on a race to fail.
 
-**Cost.** Up to 2.5 s at the start, if a host of a cancelled job is silent. Two steps of one Slurm job that start at the same moment in one OUT are not kept apart, since the first looks like a failed attempt.
+**Cost.** Up to 2.5 s at the start, if a host of a cancelled job is silent.
+
+**What I had not foreseen.** A tester started two steps within one Slurm job, and had a cleaner delete the empty registrations. Such a step now counts until it is in the list of peers, and registrations and locks have a byte.
+The meeting places of killed steps also piled up, so that a test which fails each call in turn never came to an end. A step that has begun now removes them.
