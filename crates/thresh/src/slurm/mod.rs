@@ -56,7 +56,10 @@ fn take_part(job: &Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> 
     let (out, scope) = (&job.assembly.out, Scope::AtMost(step.tasks_here + 1));
     let launcher = Launcher::Srun { home: std::path::absolute(out.join(STATE))?.to_string_lossy().into_owned() };
     let own_state = |shared: &StateDir| state_place::choose(job, step, &launcher, shared);
-    let claims = Claims::on_out(job, &launcher, scope, || own_state(&StateDir::existing(&out.join(STATE))?).ok())?;
+    let claims = Claims::on_out(job, &launcher, scope, || match StateDir::existing(&out.join(STATE)) {
+        Some(shared) => own_state(&shared).ok(),
+        None => state_place::without_home(job, &launcher),
+    })?;
     let shared = StateDir::create(&out.join(STATE))?;
     let home_lock = shared.lock(out, Access::Shared)?;
     shared.ensure_replaceable(&[PEERS])?;

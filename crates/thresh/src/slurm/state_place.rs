@@ -29,13 +29,13 @@ pub fn choose(job: &Job, step: &Step, launcher: &Launcher, shared: &StateDir) ->
     let by_default = || {
         // An earlier release has saved all jobs in the scratch space.
         let is_needed = |it: Found| lacks_files || it.has_stream() || it.record.stage == Stage::Kept;
-        let is_in_scratch = match StateDir::existing(&scratch_path(shared)) {
+        let is_in_scratch = match StateDir::existing(&scratch_path(shared.path())) {
             Some(scratch) => scratch.has_old_folders()? || jobs_in(&scratch)?.any(is_needed),
             None => false,
         };
         let must_last = job.cluster.keep_state || !job.cluster.stream.is_empty();
         let is_in_out = !is_in_scratch && (must_last || jobs_in(shared)?.next().is_some());
-        if is_in_out { Ok(shared.clone()) } else { private_folder(&scratch_path(shared)) }
+        if is_in_out { Ok(shared.clone()) } else { private_folder(&scratch_path(shared.path())) }
     };
     let state = if job.cluster.state_dir.is_some() { StateDir::of(job)? } else { unless_hung(job, by_default)? };
     // Whatever cannot be read is left for later checks to report.
@@ -48,9 +48,15 @@ pub fn choose(job: &Job, step: &Step, launcher: &Launcher, shared: &StateDir) ->
     }
 }
 
+/// Gives the folder that the task has on its own, if any. Other tasks may have cleared `OUT/state` away already.
+pub fn without_home(job: &Job, launcher: &Launcher) -> Option<StateDir> {
+    let in_scratch = scratch_path(launcher.home()?.as_ref());
+    StateDir::existing(&if job.cluster.state_dir.is_some() { StateDir::path_of(job) } else { in_scratch })
+}
+
 /// Gives this host's folder in the scratch space, if it has one and the task has chosen another.
 pub fn unused_scratch(job: &Job, state: &StateDir, shared: &StateDir) -> Option<StateDir> {
-    let path = Some(scratch_path(shared)).filter(|it| job.cluster.state_dir.is_none() && it != state.path())?;
+    let path = Some(scratch_path(shared.path())).filter(|it| job.cluster.state_dir.is_none() && it != state.path())?;
     StateDir::existing(&path)
 }
 
@@ -60,7 +66,7 @@ pub fn digest(job: &Job, state: &StateDir, shared: &StateDir) -> u64 {
         Some(_) => digest_of(state.path()),
         None if state.path().parent().is_some_and(|it| it.starts_with(shared.path())) => digest_of(state.path()),
         None if std::env::var_os("SLURM_TMPDIR").is_some() => digest_of(Path::new("")),
-        None => digest_of(&scratch_path(shared)),
+        None => digest_of(&scratch_path(shared.path())),
     }
 }
 
@@ -70,13 +76,13 @@ pub fn scratch_root() -> PathBuf {
 }
 
 /// It is named so that a later attempt at the same output finds it again.
-fn scratch_path(shared: &StateDir) -> PathBuf {
-    scratch_root().join(format!("thresh-{}-{:016x}", rustix::process::getuid().as_raw(), digest_of(shared.path())))
+fn scratch_path(shared: &Path) -> PathBuf {
+    scratch_root().join(format!("thresh-{}-{:016x}", rustix::process::getuid().as_raw(), digest_of(shared)))
 }
 
 /// Makes the folder in the scratch space for the backups of what this host saves in `OUT/state`.
 pub fn for_backups(shared: &StateDir) -> Result<StateDir> {
-    private_folder(&scratch_path(shared).with_extension("backup"))
+    private_folder(&scratch_path(shared.path()).with_extension("backup"))
 }
 
 fn private_folder(path: &Path) -> Result<StateDir> {
