@@ -37,7 +37,7 @@ That alone failed 5 of 24 assemblies that were cut into contigs of 2 kb, so sequ
 
 Short contaminated reads then passed for an assembly. 130 assemblies in contigs of 0.7 to 8 kb and 130 sets of reads of those lengths were drawn, the reads with 0.5 to 3% errors and up to 35% contaminants.
 The first rule was wrong on 16 assemblies and 54 sets of reads, and the second on none and 79. The share of all windows that are shallow beside a deep companion does not part them, since it falls to 1% in short contigs.
-Their share among the shallow windows does. It is 12% or more in assemblies, but for equal pieces of 700 bases, and under 8% in reads, but for some with 3% errors. The line is at a tenth, and the peak must hold a third of the repeated occurrences.
+Their share among the shallow windows does. It is 12% or more in assemblies, but for equal pieces of 700 bases, and under 8% in reads, but for some with 3% errors. The line was put at a tenth, and the peak must hold a third of the repeated occurrences.
 
 Reads with 4 to 8% errors have no deep k-mers at all. 110 more inputs set them against polyploids whose copies differ by up to 5%. These are the shares of the shallow windows that look noisy:
 
@@ -51,6 +51,7 @@ Reads with 4 to 8% errors have no deep k-mers at all. 110 more inputs set them a
 The rule takes the stricter part of the last two: a count of 5, and two thirds singletons.
 On fresh seeds, the first, the second and this rule were wrong on 17, 0 and 2 of 160 assemblies. Both of the 2 were in equal pieces of 700 bases. Of 138 sets of reads with a k-mer depth of 3 or more, they were wrong on 55, 82 and 13.
 All 13 had 2% errors or more, and 11 a depth of 7 or less.
+A tester then showed an assembly with islands of 20 kb of genes below the line of a tenth, so it is now at a 30th. Those figures were not taken again.
 
 ## What is left
 

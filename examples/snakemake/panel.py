@@ -85,7 +85,9 @@ class Panel:
         # Nothing reads the spectrum, so reads are not fetched back for its sake.
         request = receipts.request(job.folder, {"spectrum.tsv"} if missing(job) else set())
         origin = (receipts.origin(request) or upgrade.origin(job.folder, request, job.inputs, job.options)) if request else None
-        if not origin or origin.inputs != digest(job.inputs) or len(origin.stamps) != len(job.reads):
+        # An earlier version counted the reference among the inputs.
+        known = (digest(job.inputs), digest(job.reference + job.inputs))
+        if not origin or origin.inputs not in known or len(origin.stamps) != len(job.reads):
             return None
         return origin.options if stamps.are_unchanged(dict(zip(job.reads, origin.stamps, strict=True)), self.seen) else None
 

@@ -144,7 +144,8 @@ def _holds_rows(cell: str, separator: str, width: int) -> bool:
     if "\n" not in cell or separator not in cell:
         return False
     parts = [it.strip() for it in re.split(f"[{separator}\n]", cell)]
-    return any(map(_is_path, parts)) or "" in (parts[0], parts[-1]) and cell.count(separator) + 1 >= width
+    has_lone_quote = not parts[0] or cell.rstrip(" ").endswith(separator)
+    return any(map(_is_path, parts)) or has_lone_quote and cell.count(separator) + 1 >= width
 
 
 def _lane(where: str, header: Row, row: Row) -> list[str] | None:

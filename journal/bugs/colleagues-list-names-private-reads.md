@@ -11,3 +11,5 @@
 **Test.** `a_neighbours_list_or_sheet_names_only_what_they_could_read`, and its like in `test_runs.py`.
 
 **Cost.** A colleague's list of your private files must be copied first. Your own list is trusted even if you let others edit it, as your batch script would be.
+
+**Mended again.** An independent tester of the fixes, a model, showed that a named pipe got past this. It counts as its owner's now. The test is `a_neighbours_named_pipe_is_their_list`.

@@ -12,3 +12,5 @@ The threshold is then that of the spectrum without them, and the table has the w
 **Test.** `the_errors_of_reads_that_are_given_twice_are_not_present`.
 
 **Cost.** None. Copies of a small share of the reads are not seen.
+
+**Mended again.** An independent tester of the fixes, a model, showed that thin mates that overlap make the same spike, and lost most of their column. An eighth of 1,000 drawn reads must now have an equal too. The test is `mates_that_overlap_are_no_copies`.

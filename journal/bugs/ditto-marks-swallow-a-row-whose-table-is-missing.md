@@ -10,4 +10,4 @@
 
 **Test.** `ditto_marks_hide_no_row_though_its_table_is_missing`, and its like in `test_sheet.py`.
 
-**Cost.** A note of several lines with that many commas is refused if it begins or ends with a comma or a line break.
+**Cost.** A note of several lines with that many commas is refused if it begins with a comma or a line break, or ends with a comma. A last line break counted too at first, which refused pasted notes.

@@ -10,4 +10,4 @@
 
 **Test.** `the_check_vouches_for_no_result_that_all_can_write_to`.
 
-**Cost.** `check` also refuses sound results on such a mount, until it is mounted with other modes. Jobs still publish there.
+**Cost.** `check` also refuses sound results on such a mount, until it is mounted with other modes. Jobs still publish there, but the example script for Slurm goes by `check`, and so fails.

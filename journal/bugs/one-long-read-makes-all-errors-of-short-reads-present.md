@@ -11,3 +11,5 @@
 **Test.** `a_few_long_reads_do_not_make_an_assembly_of_thin_short_ones`, and for the other side `an_assembly_of_very_short_contigs_is_still_one`.
 
 **Cost.** An assembly with nine tenths of its bases in contigs of up to 512 passes for reads, as one with all of them did.
+
+**Mended again.** An independent tester of the fixes, a model, showed that a scaffold with many alleles of one length passed for reads. Long scaffolds now decide first. Without any, such an assembly still passes for reads.

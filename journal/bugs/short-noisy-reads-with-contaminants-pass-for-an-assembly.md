@@ -6,8 +6,8 @@
 
 **Cause.** Sequences under 4.5 kb counted as an assembly if a 20th of their windows had no deep k-mer.
 
-**Fix.** Such windows count as foreign if the spectrum has a main peak, and under a tenth of them have a deep k-mer at an end of their sequence. [The figures](../thresholds-of-assemblies.md#short-and-very-noisy-reads) show why.
+**Fix.** Such windows count as foreign if the spectrum has a main peak, and under a 30th of them have a deep k-mer at an end of their sequence. [The figures](../thresholds-of-assemblies.md#short-and-very-noisy-reads) show why.
 
 **Test.** `noisy_reads_of_a_few_kilobases_are_no_assembly_though_they_have_contaminants`.
 
-**Cost.** A very repetitive assembly that was cut into equal pieces of under 1 kb can pass for reads.
+**Cost.** A very repetitive assembly can pass for reads if its unique stretches are dozens of times as long as its contigs.

@@ -53,7 +53,7 @@ class Sheets(unittest.TestCase):
     def test_ditto_marks_hide_no_row_though_its_reads_are_missing(self):
         for rows in ('a,a.fq,,"\nb,gone,,"', 'a,a.fq,,"old seed\nb,gone,,"', 'a,a.fq,," \nb,gone,,5"'):
             self.assertRaisesRegex(SheetError, "line 2: a quote", read, f"sample,fastq_1,fastq_2,note\n{rows}")
-        for note in ("\nsown late, twice\n", "tall,\nlate, awned, red"):
+        for note in ("\nsown late, twice\n", "tall,\nlate, awned, red", "a, b, c, d\nresown\n"):
             self.assertEqual(list(read(f'sample,fastq_1,fastq_2,note\na,a.fq,,"{note}"')), ["a"])
 
     def test_no_other_encoding_is_guessed_for_ascii(self):

@@ -6,7 +6,7 @@
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
 use rustix::process::geteuid;
@@ -26,13 +26,13 @@ pub struct ListFile {
 }
 
 impl ListFile {
-    /// Looks at an open list. A pipe is taken for this user's own words.
+    /// Looks at an open list. A pipe without a name is taken for this user's own words.
     pub fn of(file: &File) -> io::Result<Self> {
         let found = file.metadata()?;
-        if !found.is_file() {
+        let real = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        if !(found.is_file() || found.file_type().is_fifo() && real.is_absolute()) {
             return Ok(Self { author: None, may_be_misnamed: false });
         }
-        let real = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
         let folder = Folder::above(&real).ok().map(|(folder, _)| folder);
         let is_own = |found: &Metadata| folder.as_ref().is_some_and(|it| it.has_own_uid(found));
         let is_trusted = [ROOT, geteuid().as_raw()].contains(&found.uid()) || is_own(&found);

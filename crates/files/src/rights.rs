@@ -61,7 +61,10 @@ impl User {
         /// A folder with this bit gives its group to anybody's files.
         const SETGID: u32 = 0o2000;
         let (guest, folder) = (Self { uid: file.uid(), gid: None }, open_name(folder)?);
-        let may_be_lent = folder.metadata()?.mode() & SETGID != 0 && guest.has(Right::Write, &folder)?;
+        let mode = folder.metadata()?.mode();
+        // A container shows a member as the owner of the group's folder, since it shows root so too.
+        let is_of_members = is_unmapped_user(guest.uid) && mode & 0o022 == 0o020;
+        let may_be_lent = mode & SETGID != 0 && !is_of_members && guest.has(Right::Write, &folder)?;
         Ok(Self { gid: (!may_be_lent).then_some(file.gid()), ..guest })
     }
 

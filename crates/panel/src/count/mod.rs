@@ -42,7 +42,7 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
     let (spectrum, lists) = thresh_assembly::count_for_saving(context, tables, k)?;
     let are_singletons_true = singletons::are_true(context, &spectrum, &lists, k)?;
-    let times = if are_singletons_true { 1 } else { copies::times_given(&spectrum) };
+    let times = if are_singletons_true { 1 } else { copies::times_given(context, &spectrum, k)? };
     let (once, with_copies) = (copies::given_once(&spectrum, times), |least: u64| times * (least - 1) + 1);
     let by_peak = with_copies(Rules::new(&Options::DEFAULT, k, &once).min_count);
     let lacks_peak = SpectrumPeak::of(&once).is_none()

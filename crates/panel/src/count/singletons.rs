@@ -22,12 +22,12 @@ const MOST_SUBGENOMES: u64 = 4;
 /// A window without a deep k-mer is *shallow*. In a repetitive assembly, more than one in so many is of unique sequence.
 const WINDOWS_PER_UNIQUE: usize = 20;
 /// Of the shallow windows of short contigs, more than one in so many has a repeat at an end of its contig.
-const SHALLOW_PER_FLANKED: usize = 10;
+const SHALLOW_PER_FLANKED: usize = 30;
 
 /// The whole team must call this, each node with its own k-mers.
 pub(super) fn are_true(context: &Context, spectrum: &Spectrum, lists: &[Arc<KmerList>], k: usize) -> Result<bool> {
     let summary = context.reads.summary;
-    if summary.long_stretches().0 == 0 || has_short_reads(summary) {
+    if summary.long_stretches().0 == 0 {
         return Ok(false);
     }
     let long = Survey::of(context, WINDOW_BASES)?;
@@ -35,7 +35,7 @@ pub(super) fn are_true(context: &Context, spectrum: &Spectrum, lists: &[Arc<Kmer
         return Ok(true);
     }
     // A batch keeps only this of the qualities. Contigs have none, and accurate reads seldom end so.
-    if 3 * long.fading_bases > long.bases {
+    if 3 * long.fading_bases > long.bases || has_short_reads(summary) {
         return Ok(false);
     }
     let deep_peak = SpectrumPeak::of(spectrum).filter(|peak| peak.coverage_tenths > 10 * GREATEST_PLOIDY);

@@ -106,6 +106,11 @@ impl Survey {
         }
     }
 
+    /// Whether the input has an eighth of its windows more than once.
+    pub fn has_many_equal(&self) -> bool {
+        8 * self.windows.values().filter(|&&times| times > 1).count() > self.windows.len()
+    }
+
     fn offer(&mut self, window: Window, times: u64) {
         *self.windows.entry(window).or_default() += times;
         if self.windows.len() > MOST_WINDOWS {

@@ -101,7 +101,7 @@ impl Sheet {
         let parting = ['\n', delimiter.into()];
         let holds_rows = |cell: &str, width: usize| {
             let parts = || cell.split(parting).map(str::trim);
-            let has_lone_quote = [parts().next(), parts().next_back()].contains(&Some(""));
+            let has_lone_quote = parts().next() == Some("") || cell.trim_end_matches(' ').ends_with(parting[1]);
             parting.iter().all(|&it| cell.contains(it))
                 && (parts().any(is_path) || has_lone_quote && cell.split(parting[1]).count() >= width)
         };

@@ -111,7 +111,7 @@ fn ditto_marks_hide_no_row_though_its_table_is_missing() {
     ] {
         assert!(rows(text.as_bytes()).unwrap_err().contains("line 2: a quote"), "{text}");
     }
-    for note in ["\nsown late, twice\n", "tall,\nlate, awned, red"] {
+    for note in ["\nsown late, twice\n", "tall,\nlate, awned, red", "a, b, c\nresown\n"] {
         assert_eq!(pairs(format!("sample,table,note\na,tables/a,\"{note}\"").as_bytes()).len(), 1);
     }
 }

@@ -103,3 +103,26 @@ fn low_qualities_tell_thin_noisy_reads_from_the_contigs_of_a_polyploid() {
         );
     }
 }
+
+#[test]
+fn mates_that_overlap_are_no_copies() {
+    let rng = &mut Rng::with_seed(8);
+    let genome = random_letters(rng, 200_000);
+    let first = reads(rng, &genome, 150, 1, 300);
+    let mate = |letters| format!(">r\n{}\n", crate::common::reverse_complement(letters));
+    let second = String::from_iter(first.lines().skip(1).step_by(2).map(mate));
+    assert_eq!(count(&(first + &second), "").0, 2);
+}
+
+#[test]
+fn neither_many_alleles_nor_islands_of_genes_make_reads_of_an_assembly() {
+    let rng = &mut Rng::with_seed(9);
+    let scaffold = random_letters(rng, 300_000);
+    let alleles = reads(rng, &scaffold[..100_000], 127, 1, 127);
+    assert_eq!(count(&format!(">s\n{scaffold}\n{alleles}"), "--min-count 1").0, 1);
+
+    let repeats = random_letters(rng, 40_000);
+    let genome = String::from_iter((0..20).map(|_| random_letters(rng, 20_100) + &mutated(rng, &repeats, 100)));
+    let contig = |letters| format!(">c\n{}\n", String::from_utf8_lossy(letters));
+    assert_eq!(count(&String::from_iter(genome.as_bytes().chunks(2000).map(contig)), "--min-count 1").0, 1);
+}

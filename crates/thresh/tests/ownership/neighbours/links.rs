@@ -116,6 +116,9 @@ fn a_container_follows_the_sites_links_but_none_that_hides_a_name_of_the_users()
         make_folder(sandbox, "disk/user", USER, 0o700);
         write(sandbox, "disk/user/reads.fq", &sandbox.read("0.fq"), USER, 0o600);
         link(sandbox, "mine", "disk", USER);
+        write(sandbox, "out/ours.fq", &sandbox.read("0.fq"), USER, 0o640);
+        link(sandbox, "out/members.fq", "out/ours.fq", NEIGHBOUR);
+        in_container(sandbox, "count -t 1 -k 21 -o table out/members.fq").unwrap();
         // These are root's, but a container shows a neighbour's just so.
         for (name, target, folder, is_followed) in [
             ("site/scratch", "../disk", "site/scratch/user", true),

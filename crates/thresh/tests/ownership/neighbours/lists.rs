@@ -63,3 +63,16 @@ fn a_private_file_that_a_neighbour_has_renamed_is_not_repeated() {
         }
     });
 }
+
+#[test]
+fn a_neighbours_named_pipe_is_their_list() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        write(sandbox, "private.fq", &sandbox.read("0.fq"), USER, 0o600);
+        let pipe = sandbox.path("out/list");
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        give(&pipe, NEIGHBOUR, 0o644);
+        let writer = std::thread::spawn(move || acting_as(NEIGHBOUR, || fs::write(pipe, "private.fq").unwrap()));
+        assert!(sandbox.fail(&format!("{COUNT} -o a --list out/list")).contains("who cannot read"));
+        writer.join().unwrap();
+    });
+}
