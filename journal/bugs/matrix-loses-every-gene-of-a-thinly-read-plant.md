@@ -13,3 +13,6 @@ If the thin sequence alone has over twice the solid k-mers, the threshold is 2, 
 
 **Cost.** Such samples, and very deep ones, take one more pass over the reads and one over the k-mers.
 A deep genome beside far more thin contaminant looks just like a plastid beside a thin plant, and gets the threshold 2 and the warning too.
+
+**What is left.** An independent tester of the fixes, a model, showed that genes are still lost, with no warning, if they have under twice the solid k-mers: 2 Mb at 0.5x beside a plastid, or 86% repeats of 50 families at 3x.
+The first is also what a small deep genome with a thin contaminant looks like. A lower line has not been tried. [A script](../../tests/known/panels/thin-nucleus-beside-a-deep-plastid-is-absent.sh) is expected to fail.
