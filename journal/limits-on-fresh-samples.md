@@ -42,6 +42,7 @@ A deep anchor whose one neighbour is not deep offers no join. The samples have 7
 
 On 1,440 fresh arrays, the third row and the last both have 14, and `4d8eec97` has 71. All 14 have three units. The four that were traced had 2.3 to 2.5 times one copy's depth, so the piece between the units was passed once.
 It is now stepped over from 2 copies on instead of 2.5. That leaves none of the 14, and 2.25 leaves two. Stepping over it always makes 43. On 27 Mb of *Arabidopsis*, the auNGA falls by at most 0.3%.
+The limit of the table's last row [has since fallen to 1.6](bugs/deeply-read-array-of-short-units-loses-a-copy.md).
 
 ## Uneven tetraploids
 
@@ -54,9 +55,10 @@ The limits of [the thinner peak](uneven-subgenomes.md) were set on the spectra o
 | Alleles of their own need a fifth of the peak, and a whole divergence of 1.1% | 23 | 8 | 18 |
 | The same with a crowding of 1.3 in place of that divergence | 24 | 10 | 17 |
 | Rows two and three | 14 | 9 | 18 |
-| **The same from 1%** | 13 | 10 | 18 |
+| The same from 1% | 13 | 10 | 18 |
 
-Of 100 fresh tetraploids that were assembled, 3 are collapsed, for 10 before and 8 by `4f0f696`.
+With the last row, 3 of 100 fresh tetraploids that were assembled were collapsed, for 10 before and 8 by `4f0f696`. But a contaminant at half of the depth feigns crowding, and had a tetraploid of 0.5% heterozygosity written twice.
+**So only the limits for alleles stay, from 1%,** and 6 of the 100 are collapsed. They have a cost too: among 288 awkward samples, a diploid of 0.7% beside such a contaminant is now written twice, as are two of about 1.5%.
 
 ## Plasmids
 
@@ -70,3 +72,8 @@ A weight on the depth of the GC bin before would have kept a few plasmids from d
 | k for half of the depth | 48 | 98.46 |
 | Also a lone allele from 15% of the depth, for 25% | 23 | 98.47 |
 | **The same with k for three fifths** | 26 | 98.77 |
+
+## Real sequence
+
+These were measured before the last change to arrays, and with the limit for crowding. With 25x of pairs and 5x HiFi, the 20 Mb of *Arabidopsis* that showed [the false joins](ending-in-doubt.md) have one misjoin with 5 kb on both sides.
+So have 21 Mb that no rule for long reads was tuned to: 7 Mb each of *A. lyrata* from 27 Mb on, and of two assemblies of *A. arenosa* from 25 and 27 Mb on. The three sets of real reads and the rice hybrid score exactly as with `4d8eec97`.

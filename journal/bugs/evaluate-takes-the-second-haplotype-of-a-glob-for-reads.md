@@ -1,4 +1,4 @@
-# `evaluate` took the second file of a pattern for reads
+# `evaluate` took the second file of a pattern for reads (open in part)
 
 **Found by.** An independent tester of the connectors, a model.
 
@@ -11,3 +11,5 @@
 **Test.** `what_is_no_assembly_is_refused_by_name`, which fails without the fix.
 
 **Cost.** So few reads in FASTA must be named elsewhere in the command. Another assembly that is named elsewhere still counts as reads.
+
+**Still open.** Another tester, a model, got past it with alternate contigs before primary ones of over twice their length. A higher limit would refuse a few HiFi reads, and nothing else was tried. [The script](../../tests/known/genomes/pattern-still-puts-a-larger-assembly-among-the-reads.py) is expected to fail.

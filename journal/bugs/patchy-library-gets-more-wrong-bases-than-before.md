@@ -13,7 +13,7 @@
 **A second cause.** The threshold of the last round had fallen from 3 to 2, so a duplicated error could carry a unitig over a dip. It is 3 again for an inbred sample in which most k-mers that were read twice are errors. [The trials](../limits-on-fresh-samples.md#the-threshold-of-the-last-round) have the figures.
 `errors_that_pcr_has_duplicated_seldom_get_into_the_contigs` finds 91 wrong 31-mers, and 308 without the fix.
 
-| Ten fresh samples each: covered / exact auNG / cuts a Mb | Now | `4f0f696` |
+| Ten fresh samples each: covered / exact auNG / cuts a Mb | With that fix | `4f0f696` |
 |---|---|---|
 | Patchy | 89.7 / 6,046 / 19.0 | 90.7 / 6,752 / 27.9 |
 | Even | 95.9 / 15,713 / 2.4 | 95.9 / 15,496 / 1.0 |

@@ -12,8 +12,8 @@
 
 **Cost.** A hybrid that is a little more heterozygous than that of rice is written twice.
 
-**A second fix.** That left 25 of 100 collapsed, for 18 by `4f0f696`, which had counted alleles in pairs of k-mers. Those that only it kept apart had 0.2% of alleles, too few for the rule. [With new limits](../limits-on-fresh-samples.md#uneven-tetraploids), 3 of another 100 are collapsed, for 10 before and 8 by `4f0f696`.
-`two_subgenomes_stay_apart_if_their_own_alleles_are_few_or_their_differences_crowd_more_than_a_hybrids` fails without them. In turn, 28 of 319 mostly very heterozygous diploids are guessed to be subgenomes, for 24.
+**A second fix.** That left 25 of 100 collapsed, for 18 by `4f0f696`, which had counted alleles in pairs of k-mers. Those that only it kept apart had 0.2% of alleles, too few for the rule. [With new limits](../limits-on-fresh-samples.md#uneven-tetraploids), 6 of another 100 are collapsed, for 10 before and 8 by `4f0f696`.
+`two_subgenomes_stay_apart_if_their_own_alleles_are_few` fails without them. In turn, about one more in a hundred awkward samples is written twice, each beside a contaminant.
 
 **Still open.** Two subgenomes that share as much as a hybrid's haplotypes are merged, since [their reads are the same](unevenly-heterozygous-diploid-is-written-twice.md).
 

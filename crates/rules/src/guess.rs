@@ -50,14 +50,17 @@ struct OwnPeak {
 
 /// Those of two subgenomes and of three. The alleles of a hybrid of rice reach a height of 0.7 and a crowding of 2.6. Those
 /// of a triploid of 1% reach a height of 0.5. `journal/uneven-subgenomes.md` has the figures.
-const OWN_PEAKS: [OwnPeak; 4] = [
-    OF_TWO,
-    OwnPeak { least_height: 0.76, least_crowding: 1.9, ..OF_TWO },
-    OwnPeak { least_divergence: 0.006, least_crowding: 0.0, needs_alleles: true, ..OF_TWO },
-    OwnPeak { ratios: 2.4..3.4, least_divergence: 0.005, least_crowding: 0.0, ..OF_TWO },
+const OWN_PEAKS: [OwnPeak; 3] = [
+    OwnPeak {
+        ratios: 1.7..2.2,
+        least_height: 0.76,
+        least_divergence: 0.002,
+        least_crowding: 1.9,
+        needs_alleles: false,
+    },
+    OwnPeak { ratios: 1.7..2.2, least_height: 0.6, least_divergence: 0.006, least_crowding: 0.0, needs_alleles: true },
+    OwnPeak { ratios: 2.4..3.4, least_height: 0.6, least_divergence: 0.005, least_crowding: 0.0, needs_alleles: false },
 ];
-const OF_TWO: OwnPeak =
-    OwnPeak { ratios: 1.7..2.2, least_height: 0.6, least_divergence: 0.002, least_crowding: 2.9, needs_alleles: false };
 /// Subgenomes with alleles have at least this whole divergence. Below it, a quarter of the depth is more often due to GC bias.
 const LEAST_DIVERGENCE_WITH_ALLELES: f64 = 0.01;
 /// Such a peak is looked for only if the shared k-mers have this depth at k=63. In thinner reads, evenly spread alleles seem to crowd together.

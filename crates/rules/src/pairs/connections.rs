@@ -234,7 +234,7 @@ impl PairRules {
             && !self.expects_alleles(anchor.has_alleles)
             && connections.iter().all(|it| it.source != end);
         let reads_disagree = stop != Stop::OutOfReads || uncontested < len;
-        let has_other_copies = reads_disagree && self.depth(anchor) > Depth::TWO && !by.depth.is_deep();
+        let has_other_copies = reads_disagree && self.depth(anchor).is_deep() && !by.depth.is_deep();
         self.step_back(end, anchor, by).is_some()
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere

@@ -100,6 +100,17 @@ fn three_units_that_are_read_thinly_are_not_written_as_two() {
 }
 
 #[test]
+fn three_units_that_are_too_short_for_anchors_are_mostly_not_written_as_two() {
+    let mut sample = Sample::new(1);
+    let (genome, probes) = sample.with_arrays(40, 2500, |it| it.random(180).repeat(3));
+    sample.read(&genome, 80);
+    sample.assemble_like_reference("");
+    let errors = sample.errors_of_distance(&genome, &probes);
+    // That any are is open: see `journal/bugs/deeply-read-array-of-short-units-loses-a-copy.md`.
+    assert!(errors.iter().filter(|&&it| it > 0).count() < 10, "{errors:?}");
+}
+
+#[test]
 fn a_plasmid_that_shares_a_repeat_with_the_chromosome_is_not_spliced_into_it() {
     for (seed, coverage) in SEEDS.into_iter().zip([39, 43, 22]) {
         let mut sample = Sample::new(seed);
