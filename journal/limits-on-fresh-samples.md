@@ -77,3 +77,13 @@ A weight on the depth of the GC bin before would have kept a few plasmids from d
 
 These were measured before the last change to arrays, and with the limit for crowding. With 25x of pairs and 5x HiFi, the 20 Mb of *Arabidopsis* that showed [the false joins](ending-in-doubt.md) have one misjoin with 5 kb on both sides.
 So have 21 Mb that no rule for long reads was tuned to: 7 Mb each of *A. lyrata* from 27 Mb on, and of two assemblies of *A. arenosa* from 25 and 27 Mb on. The three sets of real reads and the rice hybrid score exactly as with `4d8eec97`.
+
+## Ordinary and awkward samples
+
+Each cell has `4d8eec97` and then the final rules. All ten ordinary samples of each seed hold with both, and so does each set of 48 awkward ones. The second set had shown the harm of the limit for crowding.
+
+| Seed | Lost k-mers in a million | Lost alleles | Wrong k-mers | Right sizes | NG50 |
+|---|---|---|---|---|---|
+| 8301 | 9, 10 | 209, 209 | 119, 112 | 47, 47 | 48,177, 45,312 |
+| 8302 | 12, 13 | 246, 234 | 149, 154 | 47, 47 | 40,927, 37,718 |
+| 8303 | 8, 8 | 94, 91 | 159, 166 | 46, 46 | 60,428, 51,771 |
