@@ -11,6 +11,10 @@
 If most nodes have been restarted, the job still waits, as the tester also saw. That is the cost of the earlier fix: the sector may hide the only binding of an acknowledged batch, and it cannot be known
 whether the other disks are old. The pause says how to give the folder up. Going on in that case [was tried](later-epoch-of-a-minority-hides-an-unread-folder.md), and lost acknowledged reads.
 
+**What no fix can do.** In one history the sector hides nothing that the other disks lack. In the other, those are old, and it hides the only binding of a later batch. All bytes that can be read are the same.
+The first job should go on, and the second must not. [The script](../../tests/known/hosts/bad-sector-in-a-header-stops-a-resumed-job.py) is expected to fail.
+Writing each binding to two files of a disk would move that limit to two bad sectors, for a second sync with each acknowledgement. It was not tried.
+
 **Test.** `one_of_two_nodes_that_cannot_read_its_batches_is_not_awaited_if_the_other_has_run_on`, which pauses without the fix.
 `unread_batches_are_awaited_beside_two_old_disks_and_without_any_manifest` shows the wait that is left. It must pass, since the job cannot tell its old disks from sound ones.
 

@@ -8,7 +8,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use rustix::process::Signal;
 
-use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, Stream, eventually};
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, Snapshot, Stream, eventually};
 use crate::rig::{Damage, Event, Spot};
 
 /// Writes over the file, and gives it back its time of modification.
@@ -107,21 +107,24 @@ fn what_was_misread_from_a_sound_gzip_file_is_not_kept_after_its_checksum_has_fa
     job.succeeds();
 }
 
-#[test]
-fn what_was_misread_from_a_gzip_file_is_not_kept_when_its_holder_joins_a_later_reading() {
+/// Gives a job that has misread this byte, has failed, and has then lost its batches. Also gives the disk that node 1 had before that.
+fn after_misreading(at: u64) -> (Job, Snapshot) {
     let mut job = Setup::nodes(2).without_stream().with("--keep-state").prepare();
     fs::write(job.path(FILE), gzip_file()).unwrap();
-    let at = places_of_bases(&gzip_file()).last().unwrap() as u64;
     job.change(|script| script.damage = vec![Damage { file: FILE.into(), range: at..at + 1, byte: b'C' }]);
     job.release_all();
     job.start_all();
     job.fails_saying(&[FILE, "checksum"]);
     job.change(|script| script.damage.clear());
-
-    // The next reading begins without the batches of the first.
     let misread = job.snapshot(1);
     remove_batches(&job);
     job.take_exits();
+    (job, misread)
+}
+
+#[test]
+fn what_was_misread_from_a_gzip_file_is_not_kept_when_its_holder_joins_a_later_reading() {
+    let (mut job, misread) = after_misreading(places_of_bases(&gzip_file()).last().unwrap() as u64);
     job.all().for_each(|node| job.hold(node, Spot::INGEST));
     job.start_all();
     let epoch = job.await_hold(0);
@@ -138,19 +141,7 @@ fn what_was_misread_from_a_gzip_file_is_not_kept_when_its_holder_joins_a_later_r
 #[test]
 fn what_was_misread_from_a_gzip_file_does_not_stand_in_for_a_later_batch_that_is_lost() {
     for is_file_there in [true, false] {
-        let mut job = Setup::nodes(2).without_stream().with("--keep-state").prepare();
-        fs::write(job.path(FILE), gzip_file()).unwrap();
-        let at = places_of_bases(&gzip_file()).next().unwrap() as u64;
-        job.change(|script| script.damage = vec![Damage { file: FILE.into(), range: at..at + 1, byte: b'C' }]);
-        job.release_all();
-        job.start_all();
-        job.fails_saying(&[FILE, "checksum"]);
-        job.change(|script| script.damage.clear());
-
-        // The next reading gets to the end without the batches of the first.
-        let misread = job.snapshot(1);
-        remove_batches(&job);
-        job.take_exits();
+        let (mut job, misread) = after_misreading(places_of_bases(&gzip_file()).next().unwrap() as u64);
         job.all().for_each(|node| job.hold(node, Spot::SCATTER));
         job.start_all();
         job.await_hold(0);
