@@ -26,11 +26,8 @@ A team has one process for each node, and only that process is counted. The rule
 
 An independent tester of the documented limits, a model, showed that what stays covers the whole wait for the last host.
 
-**Fix, in part.** A leader remembers the nodes that it loses before there is a job, if their folders were empty. If every node has been heard to be empty *while a process ran*, nothing is left of what that process's
-predecessors did, so it is a witness. That avoids the flaw of the second option above. The lost node is taken at its word on its inputs, if others name those too.
+**Tried, and undone.** A leader remembered the fresh nodes that it lost before there was a job, and began without them, taking them at their word on their inputs.
+But a lost process may have been interrupted so that its command can name more reads. A tester's job then counted 4,000 of 7,000 reads and exited with 0.
+So the job waits until that node is started again, or is said to be `--gone`.
 
-**What is still open.** The job waits if the lost host was the leader, if too few are left that ran beside it, as in a job of three, or if it is resumed. For the first, every node would have to keep
-what the leader has heard, and know how fresh that is. That was not built. In a resumed job the lost disk may be the only one that is not old.
-
-**Test.** `peers_begin_without_one_that_has_died_while_they_awaited_the_last` fails in all seeds without the fix. `peers_that_have_come_since_one_was_lost_wait_for_it` has the limit.
-[The script](../../tests/known/hosts/leader-lost-before-the-first-team-fails-a-stream-job.py) loses the leader, and is expected to fail.
+**Test.** `peers_that_have_come_since_one_was_lost_wait_for_it`. [The script](../../tests/known/hosts/host-lost-before-the-first-team-fails-a-stream-job.py) is expected to fail.

@@ -17,3 +17,9 @@ The copier waits for as long as bytes move, and needs no heartbeats. That is why
 `a_host_that_leaves_without_a_team_reads_the_rest_of_its_own_file` and `hosts_that_all_leave_first_save_what_a_cleaner_has_deleted` fail in all.
 
 **Cost.** A node that is cut off with an unread file of its own stays for up to 20 s. Without a team it reads on one thread, and needs room on its own disk.
+
+## Own files without a team
+
+The first version handed over a file that had been edited since the job began, and a tester's job mixed both versions and exited with 0. Now only a file with the job's first stamp is read without a team.
+
+**What stays open.** Two hosts that name the same file, and leave a paused job together, each count on the other. The job then waits for the file.

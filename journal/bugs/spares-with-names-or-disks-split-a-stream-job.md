@@ -16,3 +16,6 @@
 **Test.** `neither_the_addresses_nor_the_folders_of_most_hosts_show_that_those_are_dead` sees no pause without the fix. `peers_that_have_all_left_resume_an_open_stream_on_other_hosts` has the ordinary move.
 
 **Cost.** A job of `--peers` with an open stream or `--serve` needs `--gone` if most of it was killed, and comes back on other hosts.
+
+**What stays open.** Spares that also have the old host names look like a restart, and can still split the job. Ctrl-C notes nothing, so a job that it ended needs `--gone` under new host names.
+`stop`, and success with `--keep-state`, do note the end.

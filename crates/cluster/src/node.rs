@@ -314,7 +314,8 @@ impl Node {
             let limit = self.context.job_update.borrow().view.disk_timeout();
             let _ = timeout(limit, self.follower.manifest.await_latest()).await;
         }
-        if matches!(&outcome, Outcome::Refused(why) if why == STOPPED) {
+        let is_stopped = matches!(&outcome, Outcome::Refused(why) if why == STOPPED);
+        if is_stopped {
             out::note_stop(config, &self.follower.manifest.latest().unwrap_or_default());
         }
         let has_recorded = on_end(&outcome);
@@ -322,7 +323,8 @@ impl Node {
         let has_clients = config.spec.serve || self.context.sources().iter().any(Source::is_stream);
         // A node that has given up by itself has no end to tell. If it stayed, the others might publish before its exit.
         let has_given_up = matches!(outcome, Outcome::Failed(_)) && last.outcome.is_none();
-        if matches!(outcome, Outcome::Failed(_)) {
+        let is_kept = config.spec.keep_state && matches!(outcome, Outcome::Published(_));
+        if is_stopped || is_kept || matches!(outcome, Outcome::Failed(_)) {
             self.note_leaving().await;
         }
         if has_given_up && config.spec.own_inputs && !self.follower.contact.borrow().knows_of_crash {

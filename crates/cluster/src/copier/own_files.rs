@@ -30,6 +30,10 @@ pub(super) fn read(
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
     let named = node.config.inputs.iter().find(|it| it.id(manifest.job) == Some(source.id));
     let Some(SourceKind::File(facts)) = named.map(|it| &it.kind) else { return Err("it is gone".into()) };
+    // Only a team can compare a file with the batches that are saved of it.
+    if !matches!(&source.declared.kind, SourceKind::File(first) if first.stamp == facts.stamp) {
+        return Err("it may differ from the file that the job began with".into());
+    }
     let files = source.declared.files();
     let keep = |ordinal, batch: Batch| -> Result<(), Box<dyn Error + Send + Sync>> {
         if !facts.are_current(&files, node.stamper) {

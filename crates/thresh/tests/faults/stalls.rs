@@ -98,12 +98,12 @@ fn nodes_that_are_stuck_at_the_same_time_are_left_out() {
     assert_eq!(job.survives_losing(&[1, 3]).job.per_node.len(), 3);
 }
 
-/// The pause outlasts the time for which they are first left out, so they come back, still stuck, before it runs out.
+/// Only their counting is stuck, so they can give the team their batches while they are left out.
 #[test]
-fn stuck_nodes_that_hold_both_copies_of_a_streamed_batch_fail_the_job() {
+fn stuck_nodes_that_hold_both_copies_of_a_streamed_batch_hand_it_over() {
     let mut job = Setup { pause_limit: 10, ..Setup::nodes(5) }.start();
     job.run_until([1, 3], Spot::COUNT);
-    job.gives_up_saying(&["no progress"]);
+    assert_eq!(job.survives_losing(&[1, 3]).job.per_node.len(), 3);
 }
 
 /// None can be left out, so the same team tries again. If the nodes wake by then, the job goes on.

@@ -451,19 +451,10 @@ fn shared_files(roster: &Roster) -> Option<&Vec<Arc<Declared>>> {
     are_shared.then_some(first)
 }
 
-/// Those, or else the inputs that lost nodes have named, if every other node is here and they name those too.
 fn inputs_of_absent(roster: &Roster) -> BTreeMap<usize, Vec<Arc<Declared>>> {
     let absent = roster.unheard_nodes();
-    if absent.is_empty() || !roster.config.spec.own_inputs {
-        return BTreeMap::new();
-    }
-    let (shared, are_all_known) = (shared_files(roster), absent.len() == roster.lost_early.len());
-    let here = roster.followers.values().filter(|_| are_all_known).flat_map(|it| &it.hello.inputs);
-    let here = BTreeSet::from_iter(here.map(|input| input.id(0)));
-    let named = |node| {
-        Some(&roster.lost_early.get(&node)?.hello.inputs).filter(|all| all.iter().all(|it| here.contains(&it.id(0))))
-    };
-    absent.into_iter().filter_map(|node| Some((node, shared.or_else(|| named(node))?.clone()))).collect()
+    let shared = (roster.config.spec.own_inputs && !absent.is_empty()).then(|| shared_files(roster)).flatten();
+    absent.into_iter().filter_map(|node| Some((node, shared?.clone()))).collect()
 }
 
 /// The job with this id that has all that the nodes name, and that absent ones are taken to.

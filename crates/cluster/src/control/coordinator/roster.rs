@@ -15,8 +15,6 @@ use crate::source::{Declared, SourceKind, hash_of, list_numbers};
 
 /// A longer gap between events means that the leader itself did not run. That time is held against nobody.
 const OWN_STALL: Duration = Duration::from_millis(500);
-/// A heartbeat that comes this long after another process has arrived was sent while that ran.
-const OVERLAP: Duration = Duration::from_secs(1);
 
 /// A process that is alive, as far as the leader knows.
 pub(super) struct Follower {
@@ -37,9 +35,6 @@ pub(super) struct Follower {
     pub report: Report,
     /// When that report came, and when the one before it did.
     reported: [Duration; 2],
-    arrived: Duration,
-    /// See [`Roster::find_first_processes`].
-    pub is_as_first: bool,
 }
 
 impl Follower {
@@ -50,15 +45,6 @@ impl Follower {
     /// Whether nothing shows that its folder has been that of a member of this job.
     pub fn is_blank(&self, job: u64) -> bool {
         self.report.job.is_none() && (self.manifest_job != Some(job) || self.is_manifest_blank)
-    }
-
-    /// Whether neither it nor its disk knows of any job.
-    fn is_fresh(&self) -> bool {
-        let Hello { past, jobs_beside, has_published, .. } = &self.hello;
-        matches!(past, Past::None | Past::NoBatches)
-            && self.manifest_job.is_none()
-            && jobs_beside.is_empty()
-            && !has_published
     }
 
     pub fn runs_in(&self, folder: &FolderBeside) -> bool {
@@ -79,8 +65,6 @@ pub(super) struct Roster {
     head_start: f64,
     pub state: Arc<JobState>,
     pub followers: BTreeMap<usize, Follower>,
-    /// The fresh processes that have been lost before there was a job, until their nodes are heard again.
-    pub lost_early: BTreeMap<usize, Follower>,
     pub inputs: Inputs,
     /// The latest process of each node, by job, in any manifest that this leader has seen.
     processes: BTreeMap<u64, BTreeMap<usize, Process>>,
@@ -108,7 +92,6 @@ impl Roster {
             stalled,
             state,
             followers,
-            lost_early: BTreeMap::new(),
             inputs,
             processes: BTreeMap::new(),
             members,
@@ -177,23 +160,9 @@ impl Roster {
             foreign_version,
             report,
             reported,
-            arrived: self.now,
-            is_as_first: false,
         };
         self.followers.insert(node, follower);
-        self.lost_early.remove(&node);
-        self.find_first_processes();
         manifest
-    }
-
-    /// If every node has been heard to be fresh while a process ran, nothing is left of what its predecessors may have done. It is
-    /// then as good as its node's first, so the job can begin though another is lost before the first team meets.
-    fn find_first_processes(&mut self) {
-        let all = || self.followers.values().chain(self.lost_early.values());
-        if self.manifest().job == 0 && all().count() == self.nodes() {
-            let earliest = all().map(|it| it.is_fresh().then_some(it.reported[0])).min().flatten();
-            self.followers.values_mut().for_each(|it| it.is_as_first = Some(it.arrived + OVERLAP) <= earliest);
-        }
     }
 
     fn note_processes(&mut self, manifest: &JobManifest) {
@@ -281,9 +250,7 @@ impl Roster {
 
     /// Gives up a process that is dead, silent or refused.
     pub fn remove(&mut self, node: usize, why: &str) {
-        let has_no_job = self.manifest().job == 0;
-        let early = self.followers.remove(&node).filter(|it| has_no_job && it.is_fresh() && it.absent_file().is_none());
-        self.lost_early.extend(early.map(|it| (node, it)));
+        self.followers.remove(&node);
         self.leave_out(node, why);
     }
 

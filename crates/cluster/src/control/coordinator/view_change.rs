@@ -240,7 +240,8 @@ impl Coordinator {
         for location in roster.followers.values().map(|it| &it.hello.location) {
             racks.entry(&location.rack).or_default().insert(&location.host);
         }
-        let is_one_rack = racks.len() < 2 && (unseen(&awaited) < 2 || racks.keys().all(|rack| rack.is_none()));
+        let named = racks.keys().filter(|rack| rack.is_some()).count();
+        let is_one_rack = named == 0 || named == 1 && unseen(&awaited) < 2;
         let hosts = BTreeSet::from_iter(racks.values().flatten()).len() + unseen(&unheard);
         match view.spread {
             known if hosts < 2 && (unheard.is_empty() || known == Spread::OneHost) => Spread::OneHost,
