@@ -238,6 +238,7 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
 fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
     for (scenario, seed) in [
         ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 6550),
+        ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 31_100_029),
         ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 31_100_260),
         ("a_host_that_is_lossy_from_the_start_is_left_out", 297),
     ] {
@@ -306,6 +307,7 @@ fn seeds_in_which_a_leader_once_never_gave_way_pass() {
 #[test]
 fn rare_seeds_are_expected_to_fail() {
     expect_failure(51_017_370, &Run::Elastic, "node 4 has not saved a batch in time");
+    expect_failure(52_001_564, &Run::Elastic, "batch 4 of input 0 stays on nodes {2}");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
     expect_failure(43_044_360, &Run::MatePairs, "promise 5: node 1 fails");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");

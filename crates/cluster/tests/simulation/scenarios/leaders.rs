@@ -86,7 +86,7 @@ pub fn peers_that_have_come_since_one_was_lost_wait_for_it() -> Script {
     job.kill([4, 5]);
     job.wait(seconds(20));
     job.start([4, 6, 7, 8]);
-    job.wait_until("they name the way out", |job| job.is_paused_saying("--gone 5"));
+    job.wait_until("they name it", |job| job.is_paused_saying("nodes 5 have not joined"));
     assert!(job.judge().teams().is_empty());
     job.start_crashed();
     job
