@@ -10,5 +10,6 @@
 The fear had been that this is also how [the next sample](next-sample-exits-0-with-the-last-samples-contigs.md) is streamed into that OUT. But the name vouches in the same way after a kill at any earlier time since the closing.
 
 **Test.** `so_do_forced_commands_whose_stream_no_client_submits_again`, and two rows in `record/decide/tests.rs`.
+The script in `tests/known` was deleted while it still exited with 1: its run with `--gone` marks the folder of node 2, which no kill does. With `--state-dir state/RANK` it passes, and so changed it fails on e84266a0. The new test is as strict.
 
 **Cost.** None.

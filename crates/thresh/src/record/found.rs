@@ -105,9 +105,10 @@ impl Found {
 
     /// Reads one folder, if it is of a job with the command's name. A record that is lost is made up from the manifest.
     pub fn read(folder: &NodeDir, identity: &Identity) -> Result<Option<Self>> {
-        // A job with another OUT may be deleting its folders here.
+        // A job with another OUT may be deleting its folders here, or a task may be putting its spare in this one's place.
         let is_gone = || matches!(folder.mark(), Ok(None));
-        Self::read_if_there(folder, identity).or_else(|error| if is_gone() { Ok(None) } else { Err(error) })
+        let read = || Self::read_if_there(folder, identity);
+        read().or_else(|_| read()).or_else(|error| if is_gone() { Ok(None) } else { Err(error) })
     }
 
     fn read_if_there(folder: &NodeDir, identity: &Identity) -> Result<Option<Self>> {
