@@ -11,3 +11,5 @@
 **Test.** `test_an_archived_sample_needs_neither_its_reference_nor_its_spectrum`.
 
 **Cost.** None.
+
+**Mended again.** An independent tester of the fixes, a model, showed that receipts from just before this fix no longer counted. A digest with the reference is accepted too. That has no test.
