@@ -15,6 +15,6 @@ A seed fixes the faults but not their timing, so a pass shows little by itself.
 
 | Change | Why | What keeps it from hiding a bug |
 |---|---|---|
-| After wild faults, the user restarts a node with its pipe | The job says that batches of that pipe are on no live node | Mild schedules get no such help, so one fault still may not cost a batch |
+| After wild faults, the user restarts a node with its pipe | The job says that batches of that pipe are on no live node | That is done only once the disks of two hosts have lost synced data |
 | After wild faults, the user gives `--gone` | Replacements of most hosts at new addresses now need it | It is given only if every rank that the job names was really replaced. The demand for two racks is not waived |
 | In a mild schedule, the only host of a second rack comes back, if a stream may be open | The job now waits for it | Wild schedules still lose it. The judge has lost its excuse for batches that are acknowledged in one rack |

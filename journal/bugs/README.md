@@ -28,6 +28,7 @@ not in this repository, since the tests have taken their place.
 - [The whole files of Illumina's `bcl2fastq` were refused as cut short (open in part)](bgzf-from-bcl2fastq-is-refused.md)
 - [A host that had come back blank and cut off acknowledged `stop`, and the job served on](blank-nodes-acknowledge-a-stop-while-the-job-serves-on.md)
 - [Blank nodes that name no stream acknowledged `stop`, while the job took reads elsewhere](blank-nodes-that-name-no-stream-acknowledge-a-stop.md)
+- [A peer without its folder let kept reads replace a result of other reads](blank-peer-lets-kept-reads-replace-another-result.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
 - [Cached attributes let `check` pass edited reads](cached-attributes-let-check-pass-edited-reads.md)
 - [Errors of a deep molecule that follow each other made false contigs](chains-of-errors-of-a-deep-molecule-make-contigs.md)
@@ -72,6 +73,7 @@ not in this repository, since the tests have taken their place.
 - [Collapsing alleles lost sequence that only one haplotype has](collapsing-loses-sequence.md)
 - [A colleague could keep a job waiting where there are no hard links](colleague-takes-all-turns-without-hard-links.md)
 - [A colleague's contigs beside parts passed the check](colleagues-contigs-beside-parts-pass-the-check.md)
+- [A colleague's job blocked a shared state folder in containers](colleagues-job-blocks-a-shared-state-folder-in-containers.md)
 - [In a container, a colleague's link passed for root's](colleagues-link-is-followed-in-a-container.md)
 - [A colleague's list named the user's private reads](colleagues-list-names-private-reads.md)
 - [After `gzip contigs.fa`, another sample's kept reads replaced the result](compressed-contigs-let-another-samples-reads-in.md)
@@ -101,6 +103,7 @@ not in this repository, since the tests have taken their place.
 - [CRAM without a container, and cut pzstd and xz, pass as whole](cut-cram-pzstd-and-xz-pass-as-whole.md)
 - [A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
 - [A node publishes into the next sample's OUT](cut-off-node-publishes-the-last-sample-into-the-next-out.md)
+- [A damaged or restored OUT overruled sound backups](damaged-out-is-copied-over-the-sound-backups.md)
 - [A damaged receipt made `check` panic](damaged-receipt-makes-check-panic.md)
 - [A counted shard whose spill was damaged was never counted again](damaged-spill-is-never-counted-again.md)
 - [A flipped bit in the spill of far mates changes the counts](damaged-spill-of-bam-mates-changes-counts.md)
@@ -113,6 +116,7 @@ not in this repository, since the tests have taken their place.
 - [A quarter of a deep molecule in two variants was in no file](deep-molecule-in-two-variants-is-lost.md)
 - [A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs](deep-molecule-is-lost.md)
 - [A very deep molecule was partly lost if the rate of errors depended strongly on the context](deep-molecule-with-uneven-errors-is-lost.md)
+- [An array of three short units loses one, however deeply it is read (open in part)](deeply-read-array-of-short-units-loses-a-copy.md)
 - [Acknowledged batches whose files were deleted went unnoticed, and vanished with the process](deleted-batches-of-an-idle-job-go-unnoticed.md)
 - [A descriptor of a partly read file is read from its start](descriptor-of-a-partly-read-file-is-read-from-its-start.md)
 - [A differing copy of a file passes if its host is lost (open)](differing-copy-passes-if-its-host-is-lost.md)
@@ -153,7 +157,7 @@ not in this repository, since the tests have taken their place.
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
 - [`evaluate` overlooked a lost or doubled subgenome](evaluate-overlooks-a-lost-or-doubled-subgenome.md)
 - [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
-- [`evaluate` took the second file of a pattern for reads](evaluate-takes-the-second-haplotype-of-a-glob-for-reads.md)
+- [`evaluate` took the second file of a pattern for reads (open in part)](evaluate-takes-the-second-haplotype-of-a-glob-for-reads.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Under srun, `evaluate` did not find kept reads that another sample had set aside](evaluate-under-srun-misses-kept-reads-that-wait.md)
 - [Under srun, `evaluate` judged an assembly by an earlier sample's kept reads](evaluate-under-srun-takes-an-earlier-samples-kept-reads.md)
@@ -225,6 +229,7 @@ not in this repository, since the tests have taken their place.
 - [A host with most of a step's cores can take more than `srun --mem` gives it](host-with-most-cores-exceeds-the-memory-of-its-step.md)
 - [A host without reads publishes the last sample if two have one name (open)](host-without-reads-publishes-the-last-sample-under-one-name.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
+- [A backup can fail a job that would do without it (open in part)](hung-scratch-space-fails-a-job-that-needs-no-backup.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
 - [One hung task kept a finished job until its time limit](hung-task-keeps-a-finished-job-until-its-time-limit.md)
 - [An input that hangs at the start outlasts the pause limit (open in part)](input-that-hangs-at-the-start-outlasts-the-pause-limit.md)
@@ -343,7 +348,7 @@ not in this repository, since the tests have taken their place.
 - [Some messages misled](messages-that-mislead.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
-- [A command whose file was missing gave the last sample's contigs](missing-file-gives-the-last-samples-contigs.md)
+- [A command whose file is missing gives the last sample's contigs (open)](missing-file-gives-the-last-samples-contigs.md)
 - [Each copy of a deep molecule that is in short pieces can count towards the genome's size](molecule-in-pieces-counts-towards-the-size.md)
 - [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
@@ -480,6 +485,7 @@ not in this repository, since the tests have taken their place.
 - [One SIGTERM counted as dozens of losses, and the replacement got no copies](replacement-after-sigterm-never-gets-copies.md)
 - [A replacement with two nodes blocked a job with a stream for good](replacement-host-with-two-nodes-blocks-a-stream-job-for-good.md)
 - [A replacement in a paused job took no copies](replacement-in-a-paused-job-takes-no-copies.md)
+- [A replacement peer deleted its copies of kept reads](replacement-peer-deletes-its-copies-of-kept-reads.md)
 - [Replacing most of a cut-off team split the job](replacing-most-of-a-cut-off-team-splits-the-job.md)
 - [A replayed hello could force any number of handshakes](replayed-hello-forces-handshakes.md)
 - [A job that Slurm requeued on shifted hosts found none of its acknowledged batches](requeue-on-shifted-hosts-loses-acknowledged-reads.md)

@@ -418,7 +418,8 @@ class Schedule:
             reason = (status.get("pause") or {}).get("reason", "")
             if not reason and status.get("phase", "start") not in ("start", "ingest"):
                 return
-            restarts = [(int(it),) for it in re.findall(r"stdin of node (\d+)`(?=.* on no live node)", reason)]
+            pipes = re.findall(r"stdin of node (\d+)`(?=.* on no live node)", reason)
+            restarts = [(int(it),) for it in pipes if len(self.world.harmed) >= 2]
             if gone := re.search(r"have come elsewhere.* --gone (\S+)", reason):
                 runs = [[int(end) for end in it.split("-")] for it in gone[1].split(",")]
                 if all(rank in self.replaced for run in runs for rank in range(run[0], run[-1] + 1)):

@@ -103,6 +103,7 @@ class World:
     def __init__(self, folder, shim, kind, rate):
         self.folder, self.shim, self.kind, self.rate, self.thin = folder, shim, kind, rate, set()
         self.file, self.began, self.lock = open(folder / "record.jsonl", "w", buffering=1), time.monotonic(), threading.Lock()
+        self.harmed: set[int] = set()
         self.ids, self.holders, self.rules, self.outs, self.disks = itertools.count(), {}, [], {}, threading.RLock()
         for name in ("local", "shared"):
             (folder / name).mkdir()
@@ -219,6 +220,8 @@ class World:
         with self.disks:
             self.look_at_outs()
             self.note("disk", host=host, how=how)
+            if how not in ("own", "power"):
+                self.harmed.add(host)
             for file, synced in self.segments(host):
                 try:
                     if how == "power":

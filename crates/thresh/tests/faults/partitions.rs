@@ -225,7 +225,9 @@ fn finish_with_most_voters_alone(
     serde_json::from_slice::<thresh_report::Run>(&std::fs::read(job.out(three[0]).join("run.json")).unwrap()).unwrap();
 
     rejoin(&mut job, others);
+    let began = job.node(others[0]).output().len();
     assert_end_without_running_it(&mut job, others);
+    assert!(job.node(others[0]).output()[began..].matches("no leader").count() >= 2);
 }
 
 /// The pause limit is within the harness's patience, and every wait before survivors go on is a part of it.
@@ -235,6 +237,11 @@ fn job_of_files_on_eight_hosts() -> Job {
 
 fn assert_end_without_running_it(job: &mut Job, others: [usize; 5]) {
     eventually("they end", || others.iter().all(|&node| job.node(node).exit().is_some()).then_some(()));
+    for node in others {
+        let (code, output) = (job.node(node).exit().unwrap().code(), job.node(node).output());
+        let has_given_up = matches!(code, Some(1 | 75)) && output.matches("no leader").count() >= 2;
+        assert!(code == Some(0) || has_given_up, "node {node} has ended with {code:?}");
+    }
     let has_new_team =
         |(node, event): &(usize, Event)| others.contains(node) && matches!(event, Event::Entered(at) if at.epoch > 1);
     assert!(!job.events().iter().any(has_new_team));

@@ -12,12 +12,15 @@ use crate::workload::Workload;
 /// In bytes a second.
 const THIN: u64 = 20_000_000 / 8;
 
-fn sicken(job: &mut Script, nodes: Vec<usize>, thin: u64) {
-    match fastrand::u8(..3) {
+/// Returns whether they have become lossy.
+fn sicken(job: &mut Script, nodes: Vec<usize>, thin: u64) -> bool {
+    let kind = fastrand::u8(..3);
+    match kind {
         0 => job.afflict(nodes, Some(Ailment::Slow(400))),
         1 => job.trouble(vec![Trouble::Lossy(nodes, 20)]),
         _ => job.trouble(vec![Trouble::Thin(nodes, thin)]),
     }
+    kind == 1
 }
 
 /// A job under load, and the node that is to fall sick.
@@ -46,10 +49,13 @@ fn blamed(status: &Status, sick: usize) -> Vec<Option<usize>> {
 pub fn a_sick_host_costs_at_most_twice_the_time_and_ten_seconds() -> Script {
     let (mut job, sick) = loaded();
     let undisturbed = job.time_for_batches(1000) * 10;
-    sicken(&mut job, vec![sick], THIN);
+    let is_lossy = sicken(&mut job, vec![sick], THIN);
     let took = job.time_for_batches(10_000);
     assert!(took < 2 * undisturbed + seconds(10), "it took {took:?}, against {undisturbed:?}");
-    assert!(blamed(&job.status(), sick).iter().all(|&node| node == Some(sick)), "{:?}", job.status().faults);
+    let status = job.status();
+    let blamed = blamed(&status, sick);
+    assert!(blamed.iter().all(|&node| node == Some(sick)), "{:?}", status.faults);
+    assert!(is_lossy || blamed.len() == status.faults.len(), "{:?}", status.faults);
     job
 }
 
