@@ -13,3 +13,5 @@
 **Cost.** So few reads in FASTA must be named elsewhere in the command. Another assembly that is named elsewhere still counts as reads.
 
 **Still open.** Another tester, a model, got past it with alternate contigs before primary ones of over twice their length. A higher limit would refuse a few HiFi reads, and nothing else was tried. [The script](../../tests/known/genomes/pattern-still-puts-a-larger-assembly-among-the-reads.py) is expected to fail.
+
+**Later.** Reads of exactly twice the assembly were refused too, which `copies_of_an_assembly_that_differ_in_their_middles_are_not_evaluated` showed. They pass again.

@@ -289,7 +289,7 @@ fn ensure_no_pattern() -> Result<()> {
         words.array_windows().filter(|[option, _, next]| option == "--assembly" && is_fasta(next))
     {
         ensure!(
-            likely_letters(next) > 2 * likely_letters(assembly) && !next.ends_with(thresh_files::out::CONTIGS),
+            likely_letters(next) >= 2 * likely_letters(assembly) && !next.ends_with(thresh_files::out::CONTIGS),
             "{} seems to be another assembly, but would be taken for reads; give --assembly before each assembly, or name \
              the file before --assembly if it has reads",
             next.display()
