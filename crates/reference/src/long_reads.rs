@@ -215,7 +215,11 @@ fn spell(k: usize, options: &Options, parts: &[Part], gaps: &Gaps, covered: BTre
             bases.extend(after.iter().flat_map(|it| &it.2));
             next = after.map(|it| it.0);
         }
-        let shape = if gaps.contains_key(&first) { Shape::NewCircle } else { parts[first.unitig() as usize].2 };
+        let shape = match [first, first.opposite()].map(|end| gaps.contains_key(&end)) {
+            [true, _] => Shape::NewCircle,
+            [false, true] => Shape::Linear,
+            [false, false] => parts[first.unitig() as usize].2,
+        };
         bases.extend_from_within(..spelling.close(k, shape));
         if let Some(total_count) = spelling.finish(k, options.min_contig_len) {
             let (Spelling { visits, lower_case, .. }, is_circular) = (spelling, shape != Shape::Linear);

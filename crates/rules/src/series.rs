@@ -36,6 +36,8 @@ const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 const LAST_COVERAGE_TENTHS: u64 = 40;
 /// The least share of a haplotype's k-mers that the other must have too, if the two are to be collapsed.
 const LEAST_SHARED_KMERS: f64 = 1.0 / 3.0;
+/// With a smaller k, the piece of a lone allele is too short to be written as a contig.
+const LEAST_K_FOR_ALLELES: usize = 51;
 /// An inbred sample often seems so heterozygous by chance.
 const LEAST_HETEROZYGOSITY: f64 = 0.0003;
 /// Even with repeats and patchy coverage, it seldom reaches this.
@@ -199,9 +201,14 @@ impl Choice<'_> {
         let keeps_alleles =
             self.options.haplotypes == Haplotypes::Keep && guess.heterozygosity(self.facts) > LEAST_HETEROZYGOSITY;
         let of_allele = if keeps_alleles { guess.peak(self.facts, measured).coverage_tenths * 3 / 5 } else { u64::MAX };
-        let coverage_at = self.coverage_from(measured, guess.thinner_tenths(self.facts, measured).min(of_allele));
-        let has_few_gaps = |k| coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5;
-        let last = greatest_k(self.greatest_k_for_alleles(guess), |k| k >= least && has_few_gaps(k)).unwrap_or(least);
+        let greatest_for = |tenths, least| {
+            let coverage_at = self.coverage_from(measured, tenths);
+            let has_few_gaps = |k| coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5;
+            greatest_k(self.greatest_k_for_alleles(guess), |k| k >= least && has_few_gaps(k))
+        };
+        let thinner = guess.thinner_tenths(self.facts, measured);
+        let last =
+            greatest_for(thinner.min(of_allele), LEAST_K_FOR_ALLELES).or(greatest_for(thinner, least)).unwrap_or(least);
         greatest_k(last, |k| k >= LEAST_K_FOR_MATES && self.facts.mates.suit(k, self.facts.pairs)).unwrap_or(last)
     }
 

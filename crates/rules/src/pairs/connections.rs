@@ -218,7 +218,7 @@ impl PairRules {
     ///
     /// Only mates reach a far neighbour, and may have strayed. The end's own extension must then find it too, if it is long enough.
     /// If the reads of a deep anchor disagree, and its one neighbour has one copy, it has others that were not seen. In a tandem array,
-    /// that is the anchor itself.
+    /// that is the anchor itself. At over three times the usual depth they need not disagree, since few reads leave an array of many units.
     #[inline]
     pub fn offers_join(
         &self,
@@ -234,7 +234,9 @@ impl PairRules {
             && !self.expects_alleles(anchor.has_alleles)
             && connections.iter().all(|it| it.source != end);
         let reads_disagree = stop != Stop::OutOfReads || uncontested < len;
-        let has_other_copies = reads_disagree && self.depth(anchor).is_deep() && !by.depth.is_deep();
+        let depth = self.depth(anchor);
+        let has_other_copies =
+            (reads_disagree && depth.is_deep() || depth > Depth::percent(300)) && !by.depth.is_deep();
         self.step_back(end, anchor, by).is_some()
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere

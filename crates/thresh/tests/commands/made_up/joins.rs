@@ -100,6 +100,23 @@ fn three_units_that_are_read_thinly_are_not_written_as_two() {
 }
 
 #[test]
+fn a_small_circle_that_long_reads_join_to_a_chromosome_is_linear_in_the_reference_too() {
+    let (mut sample, mut reads) = (Sample::new(1), Vec::new());
+    for _ in 0..20 {
+        let [first, last] = [(); 2].map(|()| {
+            let repeat = sample.random(900);
+            format!("{repeat}{}{repeat}", sample.random(2500))
+        });
+        let chromosome = first + &sample.random(12_000) + &last;
+        sample.read(&chromosome, 20);
+        reads.extend([(); 5].map(|()| sample.mutated(&chromosome, 500)));
+    }
+    sample.write_long_reads(&reads);
+    sample.assemble_like_reference("--long-reads long.fa");
+    assert_eq!(sample.sandbox.read("out/contigs.tsv"), sample.sandbox.read("expected/contigs.tsv"));
+}
+
+#[test]
 fn three_units_that_are_too_short_for_anchors_are_mostly_not_written_as_two() {
     let mut sample = Sample::new(1);
     let (genome, probes) = sample.with_arrays(40, 2500, |it| it.random(180).repeat(3));

@@ -52,6 +52,19 @@ fn both_alleles_are_kept_on_request_with_long_reads_or_without() {
 }
 
 #[test]
+fn alleles_that_are_read_thinly_do_not_lower_k() {
+    for seed in 1..=3 {
+        let mut sample = Sample::new(seed);
+        let one = sample.random(200_000);
+        [sample.mutated(&one, 125), one].iter().for_each(|haplotype| sample.read(haplotype, 8));
+        let [kept, collapsed] = ["keep", "collapse"].map(|it| {
+            sample.assemble(&format!("--haplotypes {it}"))["rounds"].as_array().unwrap().last().unwrap()["k"].clone()
+        });
+        assert!(!kept.is_null() && kept == collapsed, "{seed}: {kept} against {collapsed}");
+    }
+}
+
+#[test]
 fn a_given_size_changes_the_contigs_only_if_it_is_said_to_fit_and_a_rough_one_draws_no_advice() {
     for seed in 1..=2 {
         let sandbox = Sandbox::new();
