@@ -63,3 +63,44 @@ An independent checker, a model that wrote none of them, judged these changes at
 
 The edits of `RACES` and `two_commands.rs` are made. The script with `LOCAL=1` shows its bug on `4d8eec97`, and holds on `b2dda366`, also without its trigger.
 Nobody has checked the later change of [the test of a grown file](bugs/job-that-has-seen-its-file-grow-succeeds-with-half-of-it.md).
+
+## From `e84266a0` to `fa86ed8d`
+
+A model that wrote none of the changes read each change of an existing test since `e84266a0`. It built and ran nothing, so what is said to pass or fail is the authors' word.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The three `nodes_that_were_..._do_not_run_the_job_again` | They watch until the nodes end, with a pause limit of 60 s for 100 | The old ones stopped before survivors may go on, so they were wrong. The new ones first took any exit. On objection, they got the old demands back, and are now stricter |
+| `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds`, `a_host_that_falls_sick_during_the_assembly_is_left_out_once` | One connection may be renewed first, if the sick host is left out within 4 s | For a lossy host, they forbade what an older unit test demands. The limits on time stay, and no sound host may be named. On objection, the excuse was taken back for slow disks and thin links. Accepted |
+| The checker of histories: pipes | After wild faults, its user gives a pipe again | Right where both copies are lost. It first did so after any wild faults. On objection, it needs harm to the disks of two hosts. Accepted |
+| The checker of histories: `--gone` | Its user gives it for hosts that were really replaced | Accepted. The manual now asks for it, and it waives no other demand |
+| The checker of histories: racks | No excuse for one rack. In a mild schedule, the only host of a second rack comes back | Accepted. The excuse hid a breach of P1. Stricter on safety; the lost availability is a stated cost |
+| The simulator's demand for progress | A starting node's reads of a sick disk count as progress | The old judge contradicted the manual. **Objection:** the excuse has no bound. A node that is started over and over keeps the job from being called stuck, even if the job does not wait for it |
+| The simulator's expected failures | 31100260 may pass. Seven seeds must now pass, and 51017370 must fail | The seven are stricter. On objection, 31100029 and 52001564 must fail, so that their open bugs are shown. **Objection:** 52007292 is open and has no test |
+| The simulator's count of copies | Only synced ones count, by nodes, hosts and racks, also beside rot. No node may destroy a last copy | Stricter. The old seeds draw the same faults |
+| The simulated user | Gives `--gone` for a moved node also if half of all nodes are harmed | Accepted. The old count missed members that had not begun. The word is always true, and the excuses for lost reads are unchanged |
+| The rig's `DiskFault::Unusable` | Reads of manifests fail too | Right for the tests of an unreadable folder, which relied on a bug. **Objection:** two sound tests that an old folder does not revive a job got the other fault too. Neither now meets a folder that can be read but not synced |
+| `clients_go_on_without_a_host_that_has_a_rack_to_itself` | Two tests replace it | Accepted. It demanded a breach of P1. All its other demands stay |
+| `stuck_nodes_that_hold_both_copies_of_a_streamed_batch_fail_the_job` | The same faults must now end in success | Accepted. It pinned a needless failure. Another test still demands that a stuck job gives up |
+| `a_file_that_grows_while_a_stream_is_awaited_is_read_again` | The job's end counts as an answer to the closing | Accepted. It demanded an answer from a job that rightly ends. The refusal and the resume without a client are still demanded |
+| `a_swap_is_undone_though_its_killed_writer_...`, `cold_files_give_the_same_contigs` | They show that they met their case | Stricter |
+| The tests of Slurm | They remove the backup of a dead or drained host, and "all wiped" wipes the backups too | Accepted. No task is left there to clear it. All other hosts must still be clean |
+| `the_folder_of_a_node_that_missed_the_end_does_not_revive_the_job`, and the checker of jobs | A mark may have one byte | Accepted. It follows the format, and no other file may stay |
+| `two_commands.rs` | A second test with streams and options | As strict. The old seeds draw the same cases, and each new excuse needs a stream |
+| `a_pipe_that_brings_nothing_is_refused_beside_other_reads` | An empty gzip pipe must be refused | Accepted. It pinned a bug, since a failed writer gives those bytes |
+| The tests of an interrupted command whose file is gone | Changed with a fix, and changed back | As before, with their expected failure |
+| `both_alleles_are_kept_...`, the autotetraploid's tests | 98% for 94%. The expected failure must pass, with more seeds | Stricter |
+| `two_subgenomes_stay_apart_if_their_own_alleles_are_few...` | Its crowded case became an expected failure, with one seed of three | Accepted. The test is newer than `e84266a0` and was right. Its fix was undone, and the bug is recorded as open |
+| `test_a_table_that_gets_another_threshold_is_merged_again` | Its forged file has no checksum | Accepted. An earlier build's has none. The assertions stay |
+| The pinned manifest | One new field | Accepted. The form without it is still opened |
+| CI | The tests of sick hosts run among all others | Stricter |
+| Helpers and tables of cases in the tests of damaged input, changed files, links, meetings, sheets, the store and the mutants | Split, or given more cases | As strict |
+| The known scripts of the variety, the tetraploid, the plasmid, the shuffled part, the stale mount, cut input, hung input, thin noisy reads, old tables, containers and renamed files | They show what is left of their bugs | Accepted. They are narrower cases of bugs that stay listed as open |
+| The known script of a forced stream job | Deleted while it still failed | Accepted. It made a state that no kill leaves, and the new test is as strict. On objection, its journal entry says so |
+| The known script of a forged result | Deleted | Accepted. `check` refuses every result on such a mount, which is a stated cost |
+| The other deleted known scripts | Their bugs are mended | Accepted. Those of steady losses and of a lost rack were races, and have only simulated successors |
+| The known script of a host lost before the first team | Narrowed with a fix, and restored when that was undone | As before |
+| The finder's `late-rack` | Demands every batch in each rack | Stricter. It first counted files in OUT too, which is in no rack; that was taken out on objection |
+| The finder's `replacement-after-sigterm` | 80 s for each step, not for all | Accepted, though it allows more time. That limit was no promise, and only ended the script without a verdict. Faults, load and verdict are the same |
+
+Seed 52007292 has since got its expected failure.

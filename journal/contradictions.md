@@ -4,11 +4,11 @@ An independent auditor, a model, listed 22 such places in `4d8eec97`. Where a pr
 
 | | The subject | How it stands |
 |---|---|---|
-| 1 | Subgenomes 2% apart stay apart | The promise stays. 3 of 100 uneven tetraploids are merged, which is a known issue |
+| 1 | Subgenomes 2% apart stay apart | The promise stays. 6 of 100 uneven tetraploids are merged, which is a known issue |
 | 2 | All sequence is written | It holds for what passes the test for errors, as P56 says. The rest is a known issue |
 | 3 | "Nothing" to do if a host or rack dies | The manual and the changelog name what an open stream needs. A loss before the first team is a known issue |
 | 4 | Any survivors finish | Both cases of exit 75 are mended. `--peers` may still wait 60 s, where P43 says about 30 |
-| 5 | A job cannot split | Replacements of most hosts need `--gone`. A wrong `--gone` is a known issue |
+| 5 | A job cannot split | Replacements of most hosts need `--gone`. A wrong `--gone`, and spares with the same host names, are known issues |
 | 6 | No other reads take an acknowledged batch's place | The promise stays. The loss of every disk that knew of it is a known issue, with no fix |
 | 7 | Whose success deletes saved reads | That of a command which has used them, and never kept reads that cannot be read again |
 | 8 | The same command resumes | The manual says that streams and pipes may need the user's word |

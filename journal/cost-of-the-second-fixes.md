@@ -36,3 +36,23 @@ In every run, the default contigs equalled those of the same build on one node, 
 Of ten ordinary samples of a fresh seed, 270111, the same nine hold as with `4d8eec97`. All cover as much of their genomes, and their exact auNG is up to 2% lower.
 
 The two checkers found no breach in 24 and 47 fresh schedules, from seed 910001 on. Seed 910031 of `histories` was cut short and has no verdict. It was paused for want of `--gone`, by the new rule of P46, which that checker does not know yet.
+
+## Time, up to `2f8e72f4`
+
+The method is the same, with `--seed 270212`. The stream under `srun` ran as three tasks on that one machine, so it shows the cost of the backups, and not that of a file server.
+
+| Job | `4d8eec97` | `2f8e72f4` |
+|---|---|---|
+| The default assembly | 3.26 (3.12 to 4.21) | 3.32 (3.25 to 3.33) |
+| With `--long-reads` | 4.05 (4.03 to 4.40) | 4.35 (4.24 to 4.38) |
+| A pair of files and a file of single reads | 2.65 (2.51 to 2.69) | 2.66 (2.58 to 2.75) |
+| `count` | 2.00 (1.90 to 2.74) | 2.04 (2.03 to 2.16) |
+| `count` of one file through a pipe | 6.13 (6.12 to 6.24) | 6.15 (6.12 to 6.21) |
+| `matrix` of two tables | 0.56 (0.49 to 0.58) | 0.54 (0.51 to 0.59) |
+| One lane as a stream, on three nodes | 2.96 (2.90 to 3.22) | 2.99 (2.86 to 3.09) |
+| The same under `srun` | 4.20 (4.07 to 4.20) | 4.42 (4.32 to 4.57) |
+
+Only the last lies outside the earlier range, at 5% more. In every run, the default contigs equalled those of one node, and both streams gave the same contigs. The tables, the matrix and the stream's spectrum had the same checksums in both builds.
+Losses, BAM and CRAM are still not timed.
+
+Availability has fallen further. An open stream waits for the only host of its second rack (P19), and most hosts under new names need `--gone` after a crash or Ctrl-C (P23, P46). `check` refuses results on a mount that others can write to (P30).

@@ -10,6 +10,7 @@ not in this repository, since the tests have taken their place.
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [CRAM of the archive profile stops a started job for memory](archive-cram-stops-a-started-job-for-memory.md)
 - [Archived long reads took a sound table out of the matrix](archived-long-reads-take-a-sound-table-out-of-the-matrix.md)
+- [An array of twelve units was again written as one](array-of-twelve-units-is-again-written-as-one.md)
 - [The assembly of a named job was judged by the last sample's kept reads](assembly-of-a-named-job-is-judged-by-the-last-samples-reads.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
 - [An attempt on the last host left the state of the job behind](attempt-on-the-last-host-leaves-the-state-behind.md)
@@ -215,6 +216,7 @@ not in this repository, since the tests have taken their place.
 - [`--gone` on one node did not end the wait for a lost node that was comparing its pipe](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
 - [A guest's link borrowed the group of its folder](guests-link-borrows-the-group-of-its-folder.md)
 - [`--haplotypes keep` left out many alleles (open in part)](haplotypes-keep-leaves-out-many-alleles.md)
+- [`--haplotypes keep` lacked more alleles of a thin sample after its fix](haplotypes-keep-now-lacks-more-alleles.md)
 - [Every task of a heterogeneous job took the memory of its first component](heterogeneous-job-takes-the-memory-of-its-first-component.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
 - [High scores in BAM were taken for Phred+64](high-scores-in-bam-are-taken-for-phred-64.md)
@@ -471,6 +473,7 @@ not in this repository, since the tests have taken their place.
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
 - [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
 - [A panic that recurs asked for a retry](recurring-panic-asks-for-a-retry.md)
+- [The reference called a linear chromosome circular (open in part)](reference-calls-a-linear-chromosome-circular.md)
 - [A refused `submit --interleaved` blocks its stream](refused-interleaved-submit-blocks-the-same-reads.md)
 - [A node that was refused for its OUT locked out the clients of its state folder](refused-node-locks-out-the-clients-of-its-folder.md)
 - [A refused command deleted the secret, without which the saved reads were nobody's](refused-resume-deletes-the-secret.md)

@@ -306,6 +306,7 @@ fn seeds_in_which_a_leader_once_never_gave_way_pass() {
 /// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
 #[test]
 fn rare_seeds_are_expected_to_fail() {
+    expect_failure(52_007_292, &Run::Elastic, "the job has no such stream");
     expect_failure(51_017_370, &Run::Elastic, "node 4 has not saved a batch in time");
     expect_failure(52_001_564, &Run::Elastic, "batch 4 of input 0 stays on nodes {2}");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
