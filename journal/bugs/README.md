@@ -143,18 +143,18 @@ not in this repository, since the tests have taken their place.
 - [Errors of a deep and noisy molecule could still make short contigs](errors-of-a-deep-molecule-still-make-short-contigs.md)
 - [The errors of contaminated long reads counted as present](errors-of-contaminated-long-reads-now-count-as-present.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
-- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-calls-a-subgenome-falsely-duplicated.md)
-- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-completeness-counts-errors-as-genome.md)
+- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-calls-a-subgenome-falsely-duplicated.md)
+- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-completeness-counts-errors-as-genome.md)
 - [`evaluate` counted adapter dimers towards the size](evaluate-counts-adapter-dimers-towards-the-size.md)
-- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
+- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
 - [`evaluate` counted the assembly among its own reads](evaluate-counts-the-assembly-among-its-own-reads.md)
 - [`evaluate` counted the true copy of a triplication as false](evaluate-counts-the-true-copy-of-a-triplication-as-false.md)
 - [`evaluate` exceeded `--memory` by the window of an assembly in `zstd --long`](evaluate-exceeds-memory-with-a-long-zstd-window.md)
 - [`evaluate` did not flag an unpurged diploid, and had no way to settle its doubt](evaluate-has-no-way-to-settle-the-ploidy.md)
-- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-hid-the-missing-variants-of-a-young-repeat.md)
-- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.* (open in part)](evaluate-ignored-the-size-of-a-thin-nucleus.md)
+- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-hid-the-missing-variants-of-a-young-repeat.md)
+- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.* (open in part)](evaluate-ignored-the-size-of-a-thin-nucleus.md)
 - [`evaluate --force` into a used OUT judged by the last sample's kept reads](evaluate-into-a-used-out-takes-the-last-samples-reads.md)
-- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-lowered-its-threshold-to-a-trace.md)
+- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-lowered-its-threshold-to-a-trace.md)
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
 - [`evaluate` overlooked a lost or doubled subgenome](evaluate-overlooks-a-lost-or-doubled-subgenome.md)
 - [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)

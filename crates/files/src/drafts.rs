@@ -9,7 +9,7 @@
 //! contigs of an earlier sample. So a draft is known by its inode, and its name only says where to look.
 
 use std::collections::BTreeMap;
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -144,7 +144,7 @@ impl Drafts {
 
     /// Describes a draft that is complete and has this checksum.
     pub fn entry(&self, name: &str, crc32: u32) -> io::Result<Entry> {
-        Ok(Entry::new(name, &self.find(name)?, crc32))
+        Ok(Entry::new(name, &self.open(name)?.metadata()?, crc32))
     }
 
     /// Writes and syncs a whole draft, and reads it back.
@@ -158,15 +158,15 @@ impl Drafts {
     pub(crate) fn rename_into_place(&self, name: &str) -> io::Result<()> {
         let (folder, draft) = (self.folder()?, self.draft_of(name));
         // Another user may have exchanged the draft, or taken the name, since they were last looked at.
-        self.find(name)?;
+        self.open(name)?;
         folder.ensure_free_or_own(name, REMEDY)?;
         destructive::rename((folder, &draft), (folder, name))
     }
 
-    /// Describes a draft. Fails if its name now leads to another file than the one that this writer has made.
-    pub(crate) fn find(&self, name: &str) -> io::Result<Metadata> {
-        let found = self.folder()?.open(&self.draft_of(name), File::options().read(true), REMEDY)?.metadata()?;
-        if self.inode_of(name) == Some(found.ino()) { Ok(found) } else { Err(exchanged(name)) }
+    /// Opens a draft to read it. Fails if its name now leads to another file than the one that this writer has made.
+    pub(crate) fn open(&self, name: &str) -> io::Result<File> {
+        let file = self.folder()?.open(&self.draft_of(name), File::options().read(true), REMEDY)?;
+        if self.inode_of(name) == Some(file.metadata()?.ino()) { Ok(file) } else { Err(exchanged(name)) }
     }
 
     fn inodes(&self) -> MutexGuard<'_, BTreeMap<String, u64>> {

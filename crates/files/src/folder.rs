@@ -93,16 +93,14 @@ impl Folder {
         Ok(false)
     }
 
-    /// Fails if other users may be able to change this file, as on a filesystem that gives all files the mode 777.
-    pub fn ensure_protected(&self, name: &str) -> io::Result<()> {
-        if self.look_at(name)?.mode() & OTHERS_WRITE == 0 || !self.is_within_reach()? {
-            return Ok(());
-        }
-        Err(io::Error::other(format!(
-            "the filesystem of {} lets other users change a result together with its receipt, so neither can be trusted; \
-             mount it so that only you can write to it",
-            self.path.display()
-        )))
+    /// Whether other users may be able to change this file here, as on a filesystem that gives all files the mode 777.
+    pub fn lets_others_change(&self, file: &Metadata) -> io::Result<bool> {
+        Ok(file.mode() & OTHERS_WRITE != 0 && self.is_within_reach()?)
+    }
+
+    /// Whether the filesystem gives any of these bits of a mode even to a file that is made private.
+    pub fn forces_mode(&self, bits: u32) -> bool {
+        self.new_file().is_some_and(|new| new.mode() & bits != 0)
     }
 
     /// Lets a folder inside this one [keep its name](first_names), if other users could change that.
@@ -302,7 +300,7 @@ impl Folder {
     fn is_own(&self, found: &Metadata) -> bool {
         let is_private = |folder: Metadata| folder.mode() & OTHERS_ENTER == 0 && self.has_own_uid(&folder);
         let is_out_of_reach = || self.file.metadata().is_ok_and(is_private);
-        let has_no_modes = || self.new_file().is_some_and(|new| new.mode() & OTHERS_WRITE != 0);
+        let has_no_modes = || self.forces_mode(OTHERS_WRITE);
         self.has_own_uid(found) && (found.mode() & OTHERS_WRITE == 0 || is_out_of_reach() || has_no_modes())
     }
 

@@ -11,6 +11,7 @@
 //!
 //! Another user who can write to the folder could forge all three. So both the evidence and the file must belong to this
 //! user, and be closed to writing by others. `folder` sees to that, and every other module reaches files through it.
+//! Where a filesystem cannot close them, a result is signed: see `signature`.
 //!
 //! The system calls that destroy data are all in `destructive`, and every path is opened through `links`. `clippy.toml`
 //! lists both kinds, and every crate of the product denies `clippy::disallowed_methods`, so a call
@@ -38,6 +39,7 @@ mod results;
 mod rights;
 mod secret;
 mod shared;
+mod signature;
 mod simulation;
 mod state;
 pub mod stops;

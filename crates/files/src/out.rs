@@ -103,7 +103,6 @@ pub fn verify(out: &Path) -> io::Result<Value> {
     let unfinished = || io::Error::other(format!("{} holds no finished assembly", out.display()));
     let folder = open(out)?.ok_or_else(unfinished)?;
     let receipt = finished_receipt(&folder)?.ok_or_else(unfinished)?;
-    folder.ensure_protected(RECEIPT)?;
     // A reader would take another user's file for a result that was not written, or that is in parts.
     for name in folder.list()?.iter().filter(|name| is_repeatable(name)) {
         folder.ensure_not_anothers(name, REMEDY)?;
@@ -119,7 +118,7 @@ pub fn verify(out: &Path) -> io::Result<Value> {
         let written = BTreeSet::from_iter(receipt.parts.iter().map(String::as_str));
         damaged = parts::first_damaged(&folder, &folder.read(MANIFEST, REMEDY)?, |name, _| written.contains(name))?;
     }
-    let Some(name) = damaged else { return Ok(receipt.request) };
+    let Some(name) = damaged else { return receipt.ensure_authentic(&folder).map(|()| receipt.request) };
     folder.ensure_free_or_own(&name, "assemble again")?;
     Err(io::Error::other(format!("{} is missing or changed", out.join(name).display())))
 }

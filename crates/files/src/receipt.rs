@@ -36,6 +36,9 @@ pub(crate) struct Receipt {
     /// The epoch, the id and the number of the writer, while that is giving the files their names.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending: Option<[u64; 3]>,
+    /// See [`crate::signature`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<String>,
 }
 
 /// What a file was like when thresh finished writing it.
@@ -48,7 +51,16 @@ pub struct Entry {
 
 impl Receipt {
     pub fn new(id: u64, request: serde_json::Value, files: Vec<Entry>) -> Self {
-        Self { format: FORMAT.to_owned(), id, reads: None, request, files, parts: Vec::new(), pending: None }
+        Self {
+            format: FORMAT.to_owned(),
+            id,
+            reads: None,
+            request,
+            files,
+            parts: Vec::new(),
+            pending: None,
+            signature: None,
+        }
     }
 
     /// Gives `None` if there is no such file, and fails if the file is not a receipt of this user's.
@@ -144,12 +156,20 @@ pub(crate) fn holds(folder: &Folder, name: &str, bytes: u64, crc32: u32) -> io::
 }
 
 pub(crate) fn crc32_of(file: File, after_block: impl Fn()) -> io::Result<u32> {
-    let (mut reader, mut crc32) = (BufReader::with_capacity(256 << 10, file), crc32fast::Hasher::new());
-    while let block @ [_, ..] = reader.fill_buf()? {
+    let mut crc32 = crc32fast::Hasher::new();
+    for_each_block(file, |block| {
         crc32.update(block);
+        after_block();
+    })?;
+    Ok(crc32.finalize())
+}
+
+pub(crate) fn for_each_block(file: File, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    let mut reader = BufReader::with_capacity(256 << 10, file);
+    while let block @ [_, ..] = reader.fill_buf()? {
+        take(block);
         let bytes = block.len();
         reader.consume(bytes);
-        after_block();
     }
-    Ok(crc32.finalize())
+    Ok(())
 }

@@ -8,6 +8,8 @@ use std::path::Path;
 use crate::folder::Folder;
 
 const LONGEST: u64 = 4096;
+/// The bits of a mode that give others than the owner any right.
+const OTHERS: u32 = 0o077;
 
 /// The content of a secret file, without the white space that copying it to another host may have changed.
 pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
@@ -15,7 +17,16 @@ pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
     let (folder, name) = Folder::of_file(path)?;
     let file = folder.open(&name, File::options().read(true), "name another --secret-file")?;
     let found = file.metadata()?;
-    if found.mode() & 0o077 != 0 {
+    let is_open = found.mode() & OTHERS != 0;
+    if is_open && folder.forces_mode(OTHERS) {
+        if folder.is_within_reach()? {
+            return refuse(
+                "other users have access to it, since its filesystem does not keep the mode 600; keep it on another, with \
+                 --state-dir or --secret-file"
+                    .to_owned(),
+            );
+        }
+    } else if is_open {
         // Another user may have put this file here, so that the user's own `chmod` turns it into a secret that they know.
         return refuse(format!(
             "other users have access to it; if you made it and none can have read it, run `chmod 600 {0}`; or else \

@@ -88,8 +88,9 @@ impl Drafts {
         self.swap(forfeited, |private, old| {
             let (out, (last, others)) = (self.folder()?, files.split_last().expect("a result has at least one file"));
             // Another job that has published here has deleted them.
-            files.iter().try_for_each(|entry| self.find(&entry.name).map(drop))?;
-            parts.iter().try_for_each(|part| out.open(part, File::options().read(true), REMEDY).map(drop))?;
+            files.iter().try_for_each(|entry| self.open(&entry.name).map(drop))?;
+            let open_part = |name: &str| out.open(name, File::options().read(true), REMEDY);
+            parts.iter().try_for_each(|part| open_part(part).map(drop))?;
             let intact = old.as_ref().map_or(Ok(Vec::new()), |old| old.intact(out))?;
             let is_taken_over = |name: &&str| intact.iter().any(|old| old.name == *name);
             ensure_no_clash_in(out, files.iter().map(Entry::name).filter(|name| !is_taken_over(name)))?;
@@ -97,6 +98,7 @@ impl Drafts {
             let mut receipt = Receipt::new(self.id, request, files.to_vec());
             receipt.reads = self.reads;
             receipt.parts = parts.iter().map(|&part| part.to_owned()).collect();
+            receipt.sign(out, &last.name, |it| if id_of_part(it).is_some() { open_part(it) } else { self.open(it) })?;
             private.draft_receipt(FINAL_RECEIPT, &receipt)?;
             // An earlier attempt has the same contigs, so its files stay until each is replaced.
             let is_earlier = old.as_ref().is_some_and(|it| it.id == self.id && it.has_results_of(files));

@@ -134,6 +134,57 @@ fn the_check_vouches_for_no_result_that_all_can_write_to() {
     });
 }
 
+/// Runs a command as a user with this home, for whom all below `share` has the mode 777. Gives its exit code and its log.
+fn on_open_share(sandbox: &Sandbox, share: &str, home: &str, args: &str) -> (i32, String) {
+    let mut command = sandbox.command(args);
+    sandbox.watch_syncs(command.uid(0)).env("OPEN_TO_ALL", sandbox.path(share));
+    let output = command.env("HOME", sandbox.path(home)).env_remove("XDG_STATE_HOME").output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8_lossy(&output.stderr).into_owned())
+}
+
+#[test]
+fn where_all_can_write_the_check_tells_a_sound_result_from_a_forged_one() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        for (out, more) in [("share/whole", ""), ("share/parts", "--parts")] {
+            let args = format!("{ASSEMBLE} --state-dir state -o {out} {more} --run-id mine 0.fq");
+            let check = |home| on_open_share(sandbox, "share", home, &args.replace("assemble", "check"));
+            assert_eq!(on_open_share(sandbox, "share", "roots-home", &args).0, 0);
+            assert_eq!(check("roots-home"), (0, String::new()));
+            assert!(check("another-home").1.contains("cannot be checked without"));
+
+            let mut names = sandbox.list(out).into_iter().map(|it| format!("{out}/{it}"));
+            let contigs = names.find(|it| it.ends_with("contigs.fa") && sandbox.read(it).len() > 50).unwrap();
+            let mut same_crc = sandbox.read(&contigs).into_bytes();
+            // This is the polynomial of CRC-32.
+            same_crc[40..].iter_mut().zip([0x41, 0x06, 0x71, 0xdb, 0x01]).for_each(|(byte, bits)| *byte ^= bits);
+            let receipt = format!("{out}/thresh-assembly.json");
+            for (name, forged) in
+                [(&contigs, same_crc), (&receipt, sandbox.read(&receipt).replace("mine", "ours").into())]
+            {
+                let sound = sandbox.read(name);
+                sandbox.write(name, forged);
+                let (code, log) = check("roots-home");
+                assert!(code == 1 && log.contains("this one has been changed"), "{name}: {log}");
+                sandbox.write(name, sound);
+            }
+        }
+        let args = format!("{ASSEMBLE} --state-dir state -o share/homeless 0.fq");
+        let run = |command| on_open_share(sandbox, "share", "share/home", &args.replace("assemble", command)).0;
+        assert_eq!(["assemble", "check"].map(run), [0, 1]);
+    });
+}
+
+#[test]
+fn the_secret_may_have_any_mode_on_a_mount_that_others_cannot_reach() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        make_folder(sandbox, "closed", 0, 0o700);
+        let run = |share| on_open_share(sandbox, share, "roots-home", &format!("{ASSEMBLE} -o {share}/out 0.fq"));
+        assert_eq!(run("closed/share").0, 0);
+        assert!(run("share").1.contains("does not keep the mode 600"));
+        assert!(!sandbox.path("roots-home").exists());
+    });
+}
+
 #[test]
 fn a_folder_that_is_made_again_for_spills_is_closed() {
     let sandbox = Sandbox::new();
