@@ -38,6 +38,9 @@ mod platform;
 mod protocol;
 mod provenance;
 mod rpc;
+#[cfg(test)]
+#[path = "../../../tests/skipping.rs"]
+mod skipping;
 mod source;
 mod startup;
 mod stopwatch;

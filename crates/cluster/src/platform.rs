@@ -329,7 +329,7 @@ mod tests {
         unshare.args(["--net", "sh", "-c", &script]).arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
         match unshare.output().ok().filter(|it| String::from_utf8_lossy(&it.stdout).contains("ready")) {
             Some(output) => assert!(output.status.success(), "{output:?}"),
-            None => assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "this takes root, unshare and ip"),
+            None => crate::skipping::skip_for_want_of("root, unshare and ip"),
         }
     }
 }

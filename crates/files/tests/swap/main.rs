@@ -3,6 +3,8 @@
 mod calls;
 mod faults;
 mod history;
+#[path = "../../../../tests/skipping.rs"]
+mod skipping;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -131,8 +133,7 @@ fn a_filesystem_that_gives_files_another_owner_is_usable() {
     let folder = tempfile::tempdir().unwrap();
     let (out, nobody) = (folder.path(), 65_534);
     if !rustix::process::geteuid().is_root() || std::os::unix::fs::chown(out, Some(nobody), None).is_err() {
-        assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "this takes root");
-        return;
+        return skipping::skip_for_want_of("root");
     }
     let publish_twice = || {
         // SAFETY: the call takes no pointer, and changes only who owns the files that this thread makes.

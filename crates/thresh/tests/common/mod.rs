@@ -5,6 +5,8 @@
 pub mod alignments;
 pub mod calls;
 pub mod layout;
+#[path = "../../../../tests/skipping.rs"]
+mod skipping;
 pub mod tables;
 pub mod users;
 
@@ -18,6 +20,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
+
+pub use self::skipping::skip_for_want_of;
 
 /// Only a test that hangs takes this long, however busy the machine is.
 const LONGEST_TEST: Duration = Duration::from_secs(600);

@@ -27,8 +27,7 @@ impl TwoUsers {
     pub fn if_root() -> Option<Self> {
         let folder = tempfile::tempdir().unwrap();
         if !geteuid().is_root() || chown(folder.path(), Some(USER), Some(GROUP)).is_err() {
-            assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "this takes root");
-            eprintln!("what needs two users is skipped, since it takes root");
+            super::skip_for_want_of("root");
             return None;
         }
         let (thresh, copy) = (env!("CARGO_BIN_EXE_thresh"), folder.path().join("thresh"));

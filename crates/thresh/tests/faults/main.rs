@@ -22,6 +22,9 @@ mod harness;
 #[path = "../common/layout.rs"]
 mod layout;
 mod rig;
+#[path = "../../../../tests/skipping.rs"]
+mod skipping;
+
 #[path = "../common/alignments.rs"]
 mod sam;
 

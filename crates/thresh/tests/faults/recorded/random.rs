@@ -25,8 +25,7 @@ const RECOVERY_SECONDS: f64 = 2.0;
 fn random_schedules_keep_every_promise() {
     let has_namespaces = Namespaces::are_available();
     if !has_namespaces {
-        assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "this takes root, ip and nft");
-        eprintln!("partitions are skipped: they need network namespaces, ip and nft");
+        crate::skipping::skip_for_want_of("root, ip and nft for its partitions");
     }
     let run = |seed| move || (seed, run(env!("CARGO_BIN_EXE_thresh"), seed, has_namespaces, false).failure);
     // The first four schedules have neither an old disk nor a one-way partition.

@@ -10,7 +10,7 @@ const REFUSAL: &str = "is a link that another user";
 const OTHER_GROUP: u32 = 61_005;
 
 /// Runs a line of bash as the user, in a namespace that maps nobody else. Gives the complaint if it fails.
-fn in_container(sandbox: &Sandbox, line: &str) -> Result<(), String> {
+pub fn in_container(sandbox: &Sandbox, line: &str) -> Result<(), String> {
     let mut command = Command::new("unshare");
     command.args(["--user", "--map-current-user", "bash", "-c", &format!("\"$0\" {line}")]);
     command.arg(sandbox.command("").get_program()).uid(USER).gid(GROUP).current_dir(sandbox.path(""));
@@ -18,9 +18,9 @@ fn in_container(sandbox: &Sandbox, line: &str) -> Result<(), String> {
     if output.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&output.stderr).into_owned()) }
 }
 
-fn has_containers(sandbox: &Sandbox) -> bool {
-    let may_skip = |reason: &String| assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "{reason}");
-    in_container(sandbox, "--version").inspect_err(may_skip).is_ok()
+pub fn has_containers(sandbox: &Sandbox) -> bool {
+    let skip = |reason: &String| crate::common::skip_for_want_of(&format!("user namespaces: {reason}"));
+    in_container(sandbox, "--version").inspect_err(skip).is_ok()
 }
 
 #[test]
