@@ -12,6 +12,8 @@ use crate::{open_input, read_text};
 
 /// The filesystems that lie on a machine's own disks or in its memory.
 const LOCAL_KINDS: [&str; 9] = ["btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"];
+/// Those whose source is the same on all hosts, though it has not the form `SERVER:/PATH`.
+const KINDS_WITH_COMMON_SOURCE: [&str; 4] = ["cifs", "gpfs", "smb3", "wekafs"];
 /// Those that store no time of change, and give the time of modification for it. Any of FUSE may do so too.
 const KINDS_WITHOUT_TIME_OF_CHANGE: [&str; 4] = ["exfat", "msdos", "vboxsf", "vfat"];
 const FUSE_WITH_TIME_OF_CHANGE: [&str; 2] = ["fuse.ceph-fuse", "fuse.glusterfs"];
@@ -28,10 +30,11 @@ pub struct Mount {
 impl Mount {
     /// The one that this file or folder is on, if the system says.
     pub fn at(path: &Path) -> Option<Self> {
-        static BY_DEVICE: Mutex<BTreeMap<u64, Option<Mount>>> = Mutex::new(BTreeMap::new());
+        static BY_DEVICE: Mutex<BTreeMap<u64, Mount>> = Mutex::new(BTreeMap::new());
         let file = open_input(path).ok()?;
         let device = file.metadata().ok()?.dev();
-        BY_DEVICE.lock().entry(device).or_insert_with(|| Self::look_up(&file, device)).clone()
+        let known = BY_DEVICE.lock().get(&device).cloned();
+        known.or_else(|| Self::look_up(&file, device).inspect(|it| drop(BY_DEVICE.lock().insert(device, it.clone()))))
     }
 
     fn look_up(file: &File, device: u64) -> Option<Self> {
@@ -65,7 +68,7 @@ impl Mount {
 
     /// A name that processes share only if they are on the same filesystem, on one machine or by a file server.
     pub fn name(&self) -> Option<String> {
-        if self.source.contains(":/") {
+        if self.source.contains(":/") || KINDS_WITH_COMMON_SOURCE.contains(&&*self.kind) {
             return Some(self.source.clone());
         }
         Some(format!("{} {}", self.device, read_text("/proc/sys/kernel/random/boot_id").ok()?))
@@ -84,6 +87,13 @@ mod tests {
         };
         assert_eq!([1, 2].map(|it| seen_from(it).is_on_this_machine()), [true, false]);
         assert_eq!(seen_from(1).name(), seen_from(2).name());
+    }
+
+    #[test]
+    fn a_parallel_filesystem_has_one_name_whatever_its_device() {
+        let name =
+            |source, device| Mount::parse(&format!("9 1 0:1 / /a rw - gpfs {source} rw"), device).unwrap().name();
+        assert!(name("work", 1) == name("work", 2) && name("work", 1) != name("home", 1));
     }
 
     #[test]

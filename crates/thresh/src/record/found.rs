@@ -1,6 +1,7 @@
 //! Reads the records of the jobs that have a command's name, and puts the copies of each together.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -105,10 +106,17 @@ impl Found {
 
     /// Reads one folder, if it is of a job with the command's name. A record that is lost is made up from the manifest.
     pub fn read(folder: &NodeDir, identity: &Identity) -> Result<Option<Self>> {
-        // A job with another OUT may be deleting its folders here, or a task may be putting its spare in this one's place.
-        let is_gone = || matches!(folder.mark(), Ok(None));
-        let read = || Self::read_if_there(folder, identity);
-        read().or_else(|_| read()).or_else(|error| if is_gone() { Ok(None) } else { Err(error) })
+        let identify = || folder.path().symlink_metadata().ok().map(|it| (it.ino(), it.created().ok()));
+        loop {
+            let at_first = identify();
+            match Self::read_if_there(folder, identity) {
+                // A job with another OUT may be deleting its folders here.
+                Err(_) if matches!(folder.mark(), Ok(None)) => return Ok(None),
+                // A task has put its spare in this one's place.
+                Err(_) if identify() != at_first => {}
+                read => return read,
+            }
+        }
     }
 
     fn read_if_there(folder: &NodeDir, identity: &Identity) -> Result<Option<Self>> {
