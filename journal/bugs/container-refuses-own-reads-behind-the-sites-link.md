@@ -16,4 +16,5 @@ and no folder above is a group's. To trust all such links would let one in a col
 
 **What is left.** Root makes `/a/b` in a folder with the mode 755, or a colleague with a group of their own does. Both show the owner and group 65534 on link and folder, and no system call tells more. The first must be followed, and the second not.
 So the site's link to a private folder of another name is refused, with the real path. And a colleague's link to the site's disk is followed as far as the user spells out the rest.
+Results are then as closed as what was read there, so that the colleague learns nothing: `results_are_as_closed_as_reads_behind_a_link_whose_maker_is_not_known`. But `--force` can replace a result of the user's behind it.
 [A script](../../tests/known/neighbours/container-takes-a-colleagues-link-for-the-sites.sh) is expected to fail.

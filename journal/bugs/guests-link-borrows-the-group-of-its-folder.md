@@ -11,6 +11,6 @@
 **Test.** `a_guests_link_does_not_borrow_the_group_of_its_folder`.
 
 **Cost.** On a host without their account, and in a container, a member's link in a setgid folder of their own is refused if only the group can read its target.
-A guest's link that was moved to a folder without that bit still looks just like a member's there.
+A guest's link that was moved to a folder without that bit still looks just like a member's there. So where only the link's group lets it be followed, the results are closed to all but their group.
 
 **Mended again.** An independent tester of the fixes, a model, showed that a container refused a member's link in root's setgid folder, since it shows both as one. There, the link's group counts again in any folder that just its group can write to.

@@ -13,5 +13,8 @@ To refuse all private files there would refuse every user with the umask 077. To
 
 **Cost.** Such a list with only wrong lines gets a vaguer message.
 
-**What is left.** Private reads that get the name of an input are assembled. The user renames their file to `a.fq` and means it, or a colleague does: a rename leaves no trace of who made it. Nor can a program keep others from deleting files there.
+**Private reads.** Those that got the name of an input were assembled, and the colleague could read the contigs. The user renames their file to `a.fq` and means it, or a colleague does: a rename leaves no trace of who made it.
+But both histories can get one answer. The file is read, and the results get the mode 600: `private_reads_that_a_neighbour_may_have_renamed_give_private_results`. The user who meant to share them has to run `chmod`.
+
+**What is left.** A job never sees the file behind a pipe or a stream. Nor can a program keep others from deleting files there.
 [A script](../../tests/known/neighbours/renamed-private-reads-are-assembled.sh) is expected to fail.

@@ -15,7 +15,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use crate::folder::{Folder, Pulse, READABLE};
+use crate::folder::{Folder, Pulse};
+use crate::privacy::mode_of_results;
 use crate::private::{Private, SWAP, Writer, draft_name, remove_drafts};
 use crate::receipt::{Entry, REMEDY};
 use crate::{FirstOut, destructive};
@@ -126,7 +127,7 @@ impl Drafts {
 
     /// Makes an empty draft, open for reading and writing.
     pub fn create(&self, name: &str) -> io::Result<File> {
-        let file = self.folder()?.create(&self.draft_of(name), READABLE, &[])?;
+        let file = self.folder()?.create(&self.draft_of(name), mode_of_results(), &[])?;
         self.inodes().insert(name.to_owned(), file.metadata()?.ino());
         Ok(file)
     }

@@ -234,7 +234,8 @@ impl Folder {
 
     /// Makes a result in that way, syncs it, and reads it back.
     pub fn create_checked(&self, name: &str, content: &[u8]) -> io::Result<File> {
-        let (file, mut found) = (self.create(name, READABLE, content)?, vec![0; content.len()]);
+        let (file, mut found) =
+            (self.create(name, crate::privacy::mode_of_results(), content)?, vec![0; content.len()]);
         file.sync_data().and_then(|()| file.read_exact_at(&mut found, 0))?;
         let damage = || io::Error::other(format!("{} does not hold what was written", self.path.join(name).display()));
         (found == content && file.metadata()?.len() == content.len() as u64).then_some(file).ok_or_else(damage)

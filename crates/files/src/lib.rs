@@ -33,6 +33,7 @@ mod mount;
 mod name;
 pub mod out;
 pub mod parts;
+mod privacy;
 mod private;
 mod receipt;
 mod results;

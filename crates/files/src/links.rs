@@ -2,6 +2,7 @@
 //! folders. So such a link is followed only for reading, and only to what its maker could read.
 //!
 //! The path is walked name by name, each from the open folder before it, so a link cannot be slipped in behind the check.
+//! Where it cannot be told who has chosen a file, that is read, and the results are [closed](crate::privacy).
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
@@ -18,6 +19,7 @@ use rustix::process::geteuid;
 
 use crate::first_names;
 use crate::folder::{Folder, OTHERS_WRITE, ROOT, inode_of};
+use crate::privacy::{Audience, lets_others_rename};
 use crate::rights::{self, Right};
 
 /// The most symbolic links that are followed for one path. Linux has the same limit.
@@ -48,7 +50,7 @@ impl Folder {
 
     /// Opens the folder of the file that a path leads to by such links, and gives the file's name there.
     pub fn of_file(path: &Path) -> io::Result<(Self, String)> {
-        let (place, _) = walk(path, Aim::Writing)?;
+        let (place, ..) = walk(path, Aim::Writing)?;
         Ok((place.parent()?, crate::folder::split(&place.path())?.1))
     }
 }
@@ -79,10 +81,11 @@ pub fn ensure_may_follow(path: &Path) -> io::Result<()> {
 #[expect(clippy::disallowed_methods, reason = "this is the guard")]
 fn open(path: &Path, flags: OFlags) -> io::Result<File> {
     for _ in 0..MOST_WALKS {
-        let (_, reached) = walk(path, Aim::Reading)?;
+        let (_, reached, audience) = walk(path, Aim::Reading)?;
         let file = File::options().read(true).custom_flags(flags.bits() as i32).open(path)?;
-        let opened = inode_of(&file.metadata()?);
-        if reached.metadata().is_ok_and(|it| inode_of(&it) == opened) {
+        let opened = file.metadata()?;
+        if reached.metadata().is_ok_and(|it| inode_of(&it) == inode_of(&opened)) {
+            audience.impose(&opened, path);
             return Ok(file);
         }
     }
@@ -96,8 +99,8 @@ enum Aim {
     NewFolder { mode: u32 },
 }
 
-/// Gives the last name that a path leads to, and a descriptor of what has that name.
-fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File)> {
+/// Gives the last name that a path leads to, a descriptor of what has that name, and who may see what is made of it.
+fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File, Audience)> {
     walk_and_look(path, aim, |_, _| Ok(()))
 }
 
@@ -105,7 +108,7 @@ fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File)> {
 pub(crate) fn could_be_read_by(user: &rights::User, path: &Path) -> io::Result<bool> {
     let mut has_all = true;
     let look = |right, reached: &File| user.has(right, reached).map(|has| has_all &= has);
-    let (_, file) = walk_and_look(path, Aim::Reading, look)?;
+    let (_, file, _) = walk_and_look(path, Aim::Reading, look)?;
     Ok(has_all || user.owns(&file.metadata()?))
 }
 
@@ -114,12 +117,13 @@ fn walk_and_look(
     path: &Path,
     aim: Aim,
     mut look: impl FnMut(Right, &File) -> io::Result<()>,
-) -> io::Result<(Place, File)> {
+) -> io::Result<(Place, File, Audience)> {
     let names_of = |path: &Path| Vec::from_iter(path.components().rev().map(|it| it.as_os_str().to_owned()));
     let (mut names, mut place, mut links) = (names_of(path), Place::default(), 0);
     let mut foreign = Vec::<Link>::new();
     // Those that may be the site's and whose targets are being walked, each with the number of the names that follow its target.
     let mut of_site = Vec::<(Link, usize)>::new();
+    let (mut audience, mut is_behind_unknown_link) = (Audience::All, false);
     while let Some(name) = names.pop() {
         place.name = name;
         of_site.retain(|&(_, following)| following <= names.len());
@@ -148,6 +152,7 @@ fn walk_and_look(
                 let following = names.len();
                 names.extend(names_of(&link.target));
                 of_site.push((link, following));
+                is_behind_unknown_link = true;
                 continue;
             }
             if !is_trusted || !is_of_process || needs_real_name {
@@ -163,10 +168,20 @@ fn walk_and_look(
         let right = if names.is_empty() { Right::Read } else { Right::Enter };
         look(right, &reached)?;
         for link in foreign.iter().rev() {
-            link.refuse_unless(link.maker()?.has(right, &reached)?)?;
+            let maker = link.maker()?;
+            let has_right = maker.has(right, &reached)?;
+            link.refuse_unless(has_right)?;
+            if has_right && !maker.as_guest().has(right, &reached)? {
+                audience = audience.min(Audience::Group);
+            }
+        }
+        let admitted = Audience::with(right, &reached.metadata()?);
+        let may_be_renamed = || place.locate(".".as_ref()).metadata().is_ok_and(|it| lets_others_rename(&it));
+        if is_behind_unknown_link || admitted == Audience::User && may_be_renamed() {
+            audience = audience.min(admitted);
         }
         if names.is_empty() {
-            return Ok((place, reached));
+            return Ok((place, reached, audience));
         }
         let folder = first_names::folder_for(&place.path(), reached)?;
         place = Place { above: place.path(), parent: Some(folder.into()), name: OsString::new() };

@@ -29,6 +29,7 @@ impl ListFile {
     /// Looks at an open list. A pipe without a name is taken for this user's own words.
     pub fn of(file: &File) -> io::Result<Self> {
         let found = file.metadata()?;
+        crate::privacy::exempt(&found);
         let real = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
         if !(found.is_file() || found.file_type().is_fifo() && real.is_absolute()) {
             return Ok(Self { author: None, may_be_misnamed: false });

@@ -68,6 +68,11 @@ impl User {
         Ok(Self { gid: (!may_be_lent).then_some(file.gid()), ..guest })
     }
 
+    /// The same user without the group that they only seem to be in.
+    pub fn as_guest(&self) -> Self {
+        Self { uid: self.uid, gid: None }
+    }
+
     /// A container may show even this user as it shows all others.
     pub fn owns(&self, found: &Metadata) -> bool {
         found.uid() == self.uid && self.uid != rustix::process::geteuid().as_raw()

@@ -118,7 +118,7 @@ impl Drafts {
             out.sync()?;
             self.rename_into_place(&last.name)?;
             out.sync()?;
-            private.install_receipt(FINAL_RECEIPT, RECEIPT)
+            private.install_receipt(FINAL_RECEIPT, RECEIPT).map(|()| crate::privacy::explain(out.path()))
         })
     }
 

@@ -3,6 +3,7 @@
 mod links;
 mod lists;
 mod names_and_modes;
+mod private_results;
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};

@@ -1,0 +1,64 @@
+//! A neighbour who may have chosen an input that they cannot read gets no results of it.
+
+use std::os::unix::fs::lchown;
+
+use super::links::{has_containers, in_container};
+use super::*;
+
+/// The rights that the group and all others have to any result.
+fn rights_of_others(sandbox: &Sandbox, out: &str) -> u32 {
+    let mode = |name: &String| sandbox.path(out).join(name).metadata().unwrap().mode();
+    sandbox.list(out).iter().fold(0, |all, name| all | mode(name) & 0o077)
+}
+
+#[test]
+fn private_reads_that_a_neighbour_may_have_renamed_give_private_results() {
+    for (mode, rights) in [(PROJECT, 0), (STICKY, 0o044)] {
+        beside_a_neighbour(mode, |sandbox| {
+            let reads = sandbox.read("0.fq");
+            make_folder(sandbox, "out/closed", USER, 0o700);
+            for (name, mode) in [("out/private.fq", 0o600), ("out/closed/0.fq", 0o644), ("out/shared.fq", 0o640)] {
+                write(sandbox, name, &reads, USER, mode);
+            }
+            write(sandbox, "out/list", "out/shared.fq", USER, 0o600);
+            for (number, (args, rights)) in [
+                (format!("{ASSEMBLE} out/private.fq"), rights),
+                (format!("{ASSEMBLE} --parts out/closed/0.fq"), rights),
+                ("reference out/private.fq".into(), rights),
+                ("count -t 1 out/private.fq".into(), rights),
+                (format!("{ASSEMBLE} --list out/list"), 0o044),
+            ]
+            .into_iter()
+            .enumerate()
+            {
+                sandbox.run(&format!("{args} -o out/{number}"));
+                assert_eq!(rights_of_others(sandbox, &format!("out/{number}")), rights, "{args} in {mode:o}");
+            }
+        });
+    }
+}
+
+#[test]
+fn results_are_as_closed_as_reads_behind_a_link_whose_maker_is_not_known() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        const GUEST: u32 = 61_003;
+        give(&sandbox.path(""), 0, STICKY);
+        make_folder(sandbox, "disk", 0, 0o755);
+        make_folder(sandbox, "theirs", GUEST, 0o755);
+        for (name, group) in [("theirs/borrowed", GROUP), ("theirs/data", GUEST)] {
+            symlink("../disk", sandbox.path(name)).unwrap();
+            lchown(sandbox.path(name), Some(GUEST), Some(group)).unwrap();
+        }
+        for mode in [0o600, 0o640, 0o644] {
+            write(sandbox, &format!("disk/{mode}.fq"), &sandbox.read("0.fq"), USER, mode);
+            if has_containers(sandbox) {
+                in_container(sandbox, &format!("count -t 1 -o a{mode} theirs/data/{mode}.fq")).unwrap();
+                assert_eq!(rights_of_others(sandbox, &format!("a{mode}")), mode & 0o077);
+            }
+            if mode != 0o600 {
+                sandbox.run(&format!("count -t 1 -o b{mode} theirs/borrowed/{mode}.fq"));
+                assert_eq!(rights_of_others(sandbox, &format!("b{mode}")), mode & 0o077);
+            }
+        }
+    });
+}
