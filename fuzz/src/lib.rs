@@ -172,6 +172,7 @@ pub fn configure(folder: &Path) -> Config {
         objection: None,
         resumed: None,
         spill_dir: folder.into(),
+        overflow_dir: None,
         cram_reference: None,
         threads: 1,
         memory: 256 << 20,

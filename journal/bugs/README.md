@@ -231,7 +231,7 @@ not in this repository, since the tests have taken their place.
 - [A host with most of a step's cores can take more than `srun --mem` gives it](host-with-most-cores-exceeds-the-memory-of-its-step.md)
 - [A host without reads publishes the last sample if two have one name (open)](host-without-reads-publishes-the-last-sample-under-one-name.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
-- [A backup can fail a job that would do without it (open in part)](hung-scratch-space-fails-a-job-that-needs-no-backup.md)
+- [A backup could fail a job that would do without it](hung-scratch-space-fails-a-job-that-needs-no-backup.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
 - [One hung task kept a finished job until its time limit](hung-task-keeps-a-finished-job-until-its-time-limit.md)
 - [An input that hangs at the start outlasts the pause limit (open in part)](input-that-hangs-at-the-start-outlasts-the-pause-limit.md)
@@ -548,6 +548,7 @@ not in this repository, since the tests have taken their place.
 - [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
 - [A state disk that was sick from the start failed a job of `--peers` if that host had a pipe](sick-disk-fails-a-peers-job-whose-host-has-a-pipe.md)
 - [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)
+- [A peer with a full disk did not see which of its batches had been dropped](sick-peer-supplies-dropped-batches.md)
 - [After SIGTERM, a job assembled a pipe that had been cut short](sigterm-closed-a-pipe-that-was-cut-short.md)
 - [A leaving node ended while its last copies were on their way](sigterm-ends-a-node-while-its-copies-are-on-their-way.md)
 - [Leaving nodes handed nothing to a host that stood by](sigterm-hands-nothing-to-a-host-that-was-slow.md)

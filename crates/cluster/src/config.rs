@@ -211,6 +211,8 @@ pub struct Config {
     pub request: serde_json::Value,
     /// Where data goes that does not fit in memory. Nothing in it outlives the process.
     pub spill_dir: PathBuf,
+    /// Where it goes if that is full.
+    pub overflow_dir: Option<PathBuf>,
     /// The FASTA file by which it decodes CRAM.
     pub cram_reference: Option<PathBuf>,
     /// The threads that it may keep busy.

@@ -112,7 +112,7 @@ impl Node {
             gauges: Arc::default(),
             traffic: Arc::default(),
             scheduler: platform.scheduler.clone(),
-            pool: config.workload(0).pool(config.memory, &config.spill_dir),
+            pool: config.workload(0).pool(config.memory, &config.spill_dir).overflowing_to(config.overflow_dir.clone()),
             observer: platform.observer.clone(),
             stamper: platform.stamper,
             compared_files: Mutex::default(),

@@ -21,8 +21,9 @@ const JOB_MARK: &str = ".thresh-job-";
 pub(crate) const REMEDY: &str = "choose another --state-dir";
 /// The names of the files in a node's folder, where `#` stands for 16 hexadecimal digits and `N` for a number. Any other
 /// file there is the user's, and is never deleted.
-const NODE_FILES: &[&str] = &[BATCHES, CHECKPOINTS, DROPPED, "disk-probe", "manifest-N", "pid", RECORD];
+const NODE_FILES: &[&str] = &[BATCHES, CHECKPOINTS, DROPPED, "disk-probe", MANIFEST, "pid", RECORD];
 const BATCHES: &str = "batches-#-N";
+const MANIFEST: &str = "manifest-N";
 const DROPPED: &str = "dropped-#-N";
 const CHECKPOINTS: &str = "checkpoint-#-#-#";
 
@@ -347,6 +348,11 @@ impl NodeFiles {
     /// Whether a node gives its files such names.
     pub fn is_ours(name: &str) -> bool {
         NODE_FILES.iter().any(|pattern| name::fits(name, pattern))
+    }
+
+    /// Whether a file of this name holds saved reads, or says which of those count. Any other can be made again.
+    pub fn is_of_saved_reads(name: &str) -> bool {
+        [BATCHES, DROPPED, MANIFEST].iter().any(|pattern| name::fits(name, pattern))
     }
 
     /// The names of the node's files.

@@ -12,7 +12,7 @@
 //! a machine with memory to spare hardly touches the disk.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind::QuotaExceeded, ErrorKind::StorageFull};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -31,20 +31,30 @@ const LEAST_TRIMMED_BYTES: u64 = 4 << 20;
 /// So many threads can write at once.
 const FILES: usize = 8;
 
-pub(crate) struct SpillFiles([Arc<SpillFile>; FILES]);
+pub(crate) struct SpillFiles {
+    first: [Arc<SpillFile>; FILES],
+    /// Those on another disk, which take what the first have no room for.
+    overflow: OnceLock<Box<Self>>,
+}
 
 impl SpillFiles {
     pub fn new(dir: PathBuf) -> Self {
-        Self(std::array::from_fn(|_| SpillFile::new(dir.clone())))
+        Self { first: std::array::from_fn(|_| SpillFile::new(dir.clone())), overflow: OnceLock::new() }
+    }
+
+    pub fn overflow_to(&self, dir: PathBuf) {
+        self.overflow.get_or_init(|| Self::new(dir).into());
     }
 
     pub fn written_bytes(&self) -> u64 {
-        self.0.iter().map(|file| file.written_bytes.load(Relaxed)).sum()
+        let further = self.overflow.get().map(|it| it.written_bytes());
+        self.first.iter().map(|file| file.written_bytes.load(Relaxed)).chain(further).sum()
     }
 
     /// Gives the long free ranges back to the file system. That waits for the disk, so a thread of its own does it.
     pub fn trim(&self) {
-        let files = self.0.clone();
+        self.overflow.get().inspect(|it| it.trim());
+        let files = self.first.clone();
         if files.iter().any(|file| file.space.lock().allocated_end >= LEAST_TRIMMED_BYTES) {
             // Without the thread, the files merely keep their space.
             let _ = std::thread::Builder::new().spawn(move || files.iter().for_each(|file| file.trim()));
@@ -52,8 +62,13 @@ impl SpillFiles {
     }
 
     pub fn write(&self, bytes: &[u8]) -> io::Result<Extent> {
-        let least_busy = self.0.iter().min_by_key(|file| file.writers.load(Relaxed)).expect("there are files");
-        least_busy.write(bytes)
+        let least_busy = self.first.iter().min_by_key(|file| file.writers.load(Relaxed)).expect("there are files");
+        match (least_busy.write(bytes), self.overflow.get()) {
+            (Err(error), Some(overflow)) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                overflow.write(bytes)
+            }
+            (written, _) => written,
+        }
     }
 }
 

@@ -80,6 +80,12 @@ impl Pool {
         Arc::new(Self { limit, reserved, working, evictable, files: SpillFiles::new(spill_dir.into()) })
     }
 
+    /// Has it spill to a second folder whatever the first has no room for.
+    pub fn overflowing_to(self: Arc<Self>, dir: Option<PathBuf>) -> Arc<Self> {
+        dir.into_iter().for_each(|dir| self.files.overflow_to(dir));
+        self
+    }
+
     /// A pool that never spills, for tests and tools.
     pub fn unlimited() -> Arc<Self> {
         Self::new(u64::MAX, std::env::temp_dir())

@@ -3,20 +3,19 @@
 //! Hosts may have copies of their own at one path, and the team compares only those of its members. A job does not wait for
 //! a lost host whose file another has too. So a node whose copy has missed the comparison reads it through before it exits.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
-
 use anyhow::{Result, anyhow, bail};
 use thresh_cluster::{AssemblyVersion, Node, Outcome, ReadLane, SavedJob, Success, Task};
 use thresh_reads::Stamp;
 
 use crate::args::Job;
 use crate::exit::Transient;
+use crate::patience::Patience;
 
 /// However short the pause limit, the reading of one batch may take this many seconds.
 const LEAST_SECONDS_FOR_A_BATCH: u64 = 10;
 
 /// What a node knows once its job has ended.
+#[derive(Clone)]
 pub struct End {
     pub node: usize,
     pub outcome: Outcome,
@@ -106,17 +105,5 @@ fn ensure_used(name: &str, success: &Success, job: &Job, is_same: impl Compariso
 
 /// The node may have been left out because its file hangs, so this waits only as long as the reading advances.
 fn compare(is_same: impl Comparison, job: &Job) -> Result<bool> {
-    let (limit, (sender, news)) = (job.cluster.pause_limit.max(LEAST_SECONDS_FOR_A_BATCH), mpsc::channel());
-    std::thread::spawn(move || sender.send(Some(is_same(&|| drop(sender.send(None))))));
-    // Seconds are counted one by one, so that a stop of this process does not count.
-    let mut seconds = 0;
-    while seconds < limit {
-        match news.recv_timeout(Duration::from_secs(1)) {
-            Ok(Some(verdict)) => return verdict,
-            Ok(None) => seconds = 0,
-            Err(RecvTimeoutError::Timeout) => seconds += 1,
-            Err(RecvTimeoutError::Disconnected) => bail!("its reader has panicked"),
-        }
-    }
-    bail!("no answer for {limit}s")
+    Patience::of_seconds(job.cluster.pause_limit.max(LEAST_SECONDS_FOR_A_BATCH)).follow(is_same, &|| ())?
 }

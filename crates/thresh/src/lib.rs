@@ -37,6 +37,7 @@ mod node;
 #[cfg(test)]
 mod options_page;
 mod output;
+mod patience;
 mod peers;
 mod pipe_memory;
 mod plan;
@@ -228,10 +229,10 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         memory::resume_huge_pages();
     }
     match command {
-        Command::Assemble(job) | Command::Node(job) => run_job(&job, log, hook),
-        Command::Evaluate(args) => run_job(&args.into_job()?, log, hook),
-        Command::Count(args) => run_job(&args.into_job()?, log, hook),
-        Command::Matrix(args) => run_job(&args.into_job()?, log, hook),
+        Command::Assemble(job) | Command::Node(job) => run_job(job, log, hook),
+        Command::Evaluate(args) => run_job(args.into_job()?, log, hook),
+        Command::Count(args) => run_job(args.into_job()?, log, hook),
+        Command::Matrix(args) => run_job(args.into_job()?, log, hook),
         Command::Dump(args) => dump(&args),
         Command::LaunchedNode(args) => launch::run_child(&args, hook),
         Command::Check(args) => {
@@ -253,7 +254,9 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
     }
 }
 
-fn run_job(job: &args::Job, log: Level, hook: PlatformHook) -> Result<()> {
+fn run_job(job: args::Job, log: Level, hook: PlatformHook) -> Result<()> {
+    // A thread that hangs may outlive this call.
+    let job = &*Box::leak(Box::new(job));
     job.assembly.use_cram_reference();
     inputs::check_assemblies(job)?;
     match slurm_step::Step::current() {

@@ -78,6 +78,7 @@ pub fn configure(
         forfeited: None,
         published: None,
         spill_dir: PathBuf::new(),
+        overflow_dir: None,
         cram_reference: job.assembly.cram_reference().map(PathBuf::from),
         threads: 0,
         memory: 0,

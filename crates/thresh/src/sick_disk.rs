@@ -9,21 +9,20 @@
 
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use thresh_cluster::{Disk, File};
+use thresh_files::NodeFiles;
 
+use crate::patience::Patience;
 use crate::state::StateDir;
 
 /// However short the pause limit, a busy disk gets this long.
 const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 /// The notes and the manifest of a node take about this much.
 const PROBE_BYTES: usize = 64 << 10;
-
-/// The beginnings of the names of the files that a node can supply from. Whatever else it has can be made again.
-const SUPPLIES: [&str; 2] = ["manifest-", "batches-"];
 
 /// Stands in for a disk that cannot be written. It has no files, unless it has been given some to read.
 pub struct SickDisk {
@@ -42,20 +41,17 @@ impl SickDisk {
     /// Tries to write in a state folder, and gives `None` unless its disk is at fault. Half of the pause limit is left
     /// for joining the others.
     pub fn find(folder: &Path, pause_limit: Duration) -> Option<Self> {
-        let (patience, (sender, result), probed) =
-            (LEAST_PATIENCE.max(pause_limit / 2), mpsc::channel(), folder.to_owned());
-        std::thread::spawn(move || sender.send(probe(&probed)));
+        let (patience, probed) =
+            (Patience::of_seconds(LEAST_PATIENCE.max(pause_limit / 2).as_secs()), folder.to_owned());
         let sick = |words, cause| Self {
             trouble: format!("cannot write in {}: {words}", folder.display()),
             cause,
             folder: None,
         };
-        // Seconds are counted one by one, so that a stop of this process does not count.
-        let Some(result) = (0..patience.as_secs()).find_map(|_| result.recv_timeout(Duration::from_secs(1)).ok())
-        else {
-            return Some(sick(format!("no answer for {patience:.0?}"), ErrorKind::TimedOut));
+        let error = match patience.wait_for(move || probe(&probed)) {
+            Ok(probed) => probed.err()?,
+            Err(silence) => return Some(sick(silence.to_string(), silence.kind())).filter(Self::hangs),
         };
-        let error = result.err()?;
         let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>())?;
         Some(sick(cause.to_string(), cause.kind())).filter(|it| it.is_full() || thresh_files::is_disk_failure(cause))
     }
@@ -87,7 +83,7 @@ fn probe(folder: &Path) -> Result<()> {
 impl Disk for SickDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = self.folder.as_ref().map_or(Ok(Vec::new()), |it| it.list())?;
-        names.retain(|name| SUPPLIES.iter().any(|prefix| name.starts_with(prefix)));
+        names.retain(|name| NodeFiles::is_of_saved_reads(name));
         Ok(names)
     }
 

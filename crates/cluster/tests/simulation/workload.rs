@@ -268,6 +268,7 @@ impl Workload {
             location: Location { host, rack: self.rack_of(node).map(|rack| format!("rack{rack}")) },
             inputs: named.map(|input| input.declared.clone()).collect(),
             spill_dir,
+            overflow_dir: None,
             cram_reference: None,
             first_out: None,
             objection: None,

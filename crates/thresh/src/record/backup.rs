@@ -12,20 +12,21 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use thresh_cluster::{Disk, File};
+use thresh_files::NodeFiles;
 
 use super::NodeDisk;
+use super::expendable::ExpendableFile;
+use crate::patience::Patience;
 use crate::state::NodeDir;
 
-/// The beginnings of the names of the files that cannot be made again.
-const BACKED_UP: [&str; 3] = [NodeDir::BATCHES, "manifest-", "dropped-"];
-/// The node sees those batches under names that begin with this, and so after those of its first folder.
+/// The node sees the earlier batches under names that begin with this, and so after those of its first folder.
 const EARLIER: &str = "batches-~";
 const BLOCK_BYTES: u64 = 1 << 20;
 
 pub struct Backup {
-    disk: NodeDisk,
-    /// Whether its failure is the node's too. If not, the node goes on without it.
-    is_needed: bool,
+    disk: Arc<NodeDisk>,
+    /// It has none if it is *needed*: its failure is then the node's too. Any other is given up if it fails or hangs.
+    patience: Option<Patience>,
     is_given_up: AtomicBool,
     /// The bytes that it may yet take, unless it is needed. The node's spills share its disk.
     room: AtomicI64,
@@ -36,10 +37,17 @@ pub struct Backup {
 }
 
 impl Backup {
-    pub fn new(disk: NodeDisk, is_needed: bool, room: u64) -> io::Result<Arc<Self>> {
+    pub fn new(disk: NodeDisk, patience: Option<Patience>, room: u64) -> io::Result<Arc<Self>> {
         let earlier = disk.list()?.into_iter().filter(|name| name.starts_with(NodeDir::BATCHES)).collect();
         let room = i64::try_from(room).unwrap_or(i64::MAX).into();
-        Ok(Arc::new(Self { disk, is_needed, is_given_up: false.into(), room, earlier, copies: Mutex::default() }))
+        Ok(Arc::new(Self {
+            disk: disk.into(),
+            patience,
+            is_given_up: false.into(),
+            room,
+            earlier,
+            copies: Mutex::default(),
+        }))
     }
 
     pub(super) fn earlier_names(&self) -> impl Iterator<Item = String> {
@@ -48,25 +56,55 @@ impl Backup {
 
     /// Opens the file with one of those names.
     pub(super) fn open_earlier(&self, name: &str) -> Option<io::Result<Arc<dyn File>>> {
-        Some(self.disk.open(name.strip_prefix(EARLIER)?))
+        let (disk, name) = (self.disk.clone(), name.strip_prefix(EARLIER)?.to_owned());
+        Some(match &self.patience {
+            Some(patience) => ExpendableFile::open(patience, move || disk.open(&name)),
+            None => disk.open(&name),
+        })
     }
 
     /// Does something in its folder. Gives `None` if it has been given up.
-    pub(super) fn act<T>(&self, action: impl FnOnce(&NodeDisk) -> io::Result<T>) -> io::Result<Option<T>> {
-        let error = match (!self.is_given_up.load(Relaxed)).then(|| action(&self.disk)).transpose() {
-            Err(error) => io::Error::new(error.kind(), format!("{}: {error}", self.disk.folder.path().display())),
-            done => return done,
-        };
-        if self.is_needed {
-            return Err(error);
+    pub(super) fn in_folder<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&NodeDisk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<Option<T>> {
+        let disk = self.disk.clone();
+        self.act(move |_| action(&disk), &|| ())
+    }
+
+    /// The same for one of its files.
+    fn in_file<T: Send + 'static>(
+        &self,
+        file: &Arc<dyn File>,
+        action: impl FnOnce(&dyn File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<Option<T>> {
+        let file = file.clone();
+        self.act(move |_| action(&*file), &|| ())
+    }
+
+    /// Every call to its disk goes through this. See [`Patience::follow`].
+    fn act<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&dyn Fn()) -> io::Result<T> + Send + 'static,
+        on_progress: &dyn Fn(),
+    ) -> io::Result<Option<T>> {
+        let explain = |it: io::Error| io::Error::new(it.kind(), format!("{}: {it}", self.disk.folder.path().display()));
+        let Some(patience) = &self.patience else { return action(on_progress).map(Some).map_err(explain) };
+        if self.is_given_up.load(Relaxed) {
+            return Ok(None);
         }
+        let error = match patience.follow(|advance| action(advance), on_progress).flatten() {
+            Ok(done) => return Ok(Some(done)),
+            Err(error) => explain(error),
+        };
         if !self.is_given_up.swap(true, Relaxed) {
             warn_of_no_backup(&error);
         }
-        // The node may need the room for its spills.
+        // The node's spills are quicker here than in OUT.
         if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
             for (name, copy) in std::mem::take(&mut *self.copies.lock()) {
-                let _ = (self.disk.remove(&name), copy.truncate(0));
+                let disk = self.disk.clone();
+                let _ = patience.wait_for(move || (disk.remove(&name), copy.truncate(0)));
             }
         }
         Ok(None)
@@ -74,12 +112,12 @@ impl Backup {
 
     /// Gives a file of the first folder that is written here too, if it is of the kind.
     pub(super) fn of_file(self: &Arc<Self>, name: &str, first: Arc<dyn File>) -> io::Result<Arc<dyn File>> {
-        let is_backed_up = BACKED_UP.iter().any(|it| name.starts_with(it));
-        let Some(copy) = (if is_backed_up { self.act(|disk| disk.open(name))? } else { None }) else {
+        let open = |name: String| self.in_folder(move |disk| disk.open(&name));
+        let Some(copy) = (if NodeFiles::is_of_saved_reads(name) { open(name.to_owned())? } else { None }) else {
             return Ok(first);
         };
         let copied = if self.earlier.iter().any(|it| it == name) {
-            self.act(|_| copy.size())?.unwrap_or(0)
+            self.in_file(&copy, |it| it.size())?.unwrap_or(0)
         } else {
             self.copies.lock().insert(name.to_owned(), copy.clone());
             0
@@ -107,14 +145,18 @@ struct BackedUpFile {
 }
 
 impl BackedUpFile {
-    fn in_copy(&self, action: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
-        self.backup.act(|_| action(&*self.copy)).map(drop)
+    fn in_copy(&self, action: impl FnOnce(&dyn File) -> io::Result<()> + Send + 'static) -> io::Result<()> {
+        self.backup.in_file(&self.copy, action).map(drop)
     }
 
     fn write_to_copy(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let Backup { room, is_needed, .. } = &*self.backup;
-        let has_room = *is_needed || room.fetch_sub(bytes.len() as i64, Relaxed) >= bytes.len() as i64;
-        self.in_copy(|copy| if has_room { copy.write_at(offset, bytes) } else { Err(ErrorKind::StorageFull.into()) })
+        let Backup { room, patience, .. } = &*self.backup;
+        if patience.is_some() && room.fetch_sub(bytes.len() as i64, Relaxed) < bytes.len() as i64 {
+            return self.in_copy(|_| Err(ErrorKind::StorageFull.into()));
+        }
+        let mut blocks =
+            (offset..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks(BLOCK_BYTES as usize).map(Vec::from));
+        blocks.try_for_each(|(offset, block)| self.in_copy(move |copy| copy.write_at(offset, &block)))
     }
 
     fn copy_rest(&self, on_progress: &dyn Fn()) -> io::Result<()> {
@@ -138,7 +180,7 @@ impl File for BackedUpFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.first.truncate(size).and_then(|()| self.in_copy(|copy| copy.truncate(size)))
+        self.first.truncate(size).and_then(|()| self.in_copy(move |copy| copy.truncate(size)))
     }
 
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -159,7 +201,8 @@ impl File for BackedUpFile {
 
     fn write_back(&self, on_progress: &dyn Fn()) -> io::Result<()> {
         self.first.write_back(on_progress).and_then(|()| self.copy_rest(on_progress))?;
-        self.in_copy(|copy| copy.write_back(on_progress))
+        let copy = self.copy.clone();
+        self.backup.act(move |advance| copy.write_back(advance), on_progress).map(drop)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -168,11 +211,14 @@ impl File for BackedUpFile {
     }
 
     fn is_deleted(&self) -> bool {
-        self.first.is_deleted() || matches!(self.backup.act(|_| Ok(self.copy.is_deleted())), Ok(Some(true)))
+        self.first.is_deleted() || matches!(self.backup.in_file(&self.copy, |it| Ok(it.is_deleted())), Ok(Some(true)))
     }
 
     fn uncache(&self) {
         self.first.uncache();
-        self.copy.uncache();
+        let _ = self.in_copy(|copy| {
+            copy.uncache();
+            Ok(())
+        });
     }
 }

@@ -128,8 +128,11 @@ impl NodeDisk {
         self.backup.iter().for_each(|it| it.close());
     }
 
-    fn in_backup<T>(&self, action: impl FnOnce(&Self) -> io::Result<T>) -> io::Result<()> {
-        self.backup.as_ref().map_or(Ok(()), |it| it.act(action).map(drop))
+    fn in_backup<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<()> {
+        self.backup.as_ref().map_or(Ok(()), |it| it.in_folder(action).map(drop))
     }
 
     fn files(&self) -> Arc<NodeFiles> {
@@ -182,7 +185,7 @@ impl Disk for NodeDisk {
     }
 
     fn begin_anew(&self, other_job: u64) -> io::Result<bool> {
-        self.in_backup(|it| it.begin_anew(other_job))?;
+        self.in_backup(move |it| it.begin_anew(other_job))?;
         self.leave_folder_to(other_job).map(|()| true).map_err(|error| io::Error::other(format!("{error:#}")))
     }
 }

@@ -12,6 +12,7 @@
 //! | `attempt` | Carries that out, for any launcher |
 //! | `disk` | Keeps the record of a running node up to date |
 //! | `backup` | Writes what a node saves to a second folder too |
+//! | `expendable` | Lets it do without that folder's earlier batches if their disk hangs |
 //! | `discard` | Deletes the folders that are of no more use |
 //! | `upgrade` | Gives the folders of the first release their records |
 
@@ -20,6 +21,7 @@ mod backup;
 mod decide;
 mod discard;
 mod disk;
+mod expendable;
 mod found;
 mod results;
 pub mod upgrade;

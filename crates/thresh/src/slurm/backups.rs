@@ -2,7 +2,7 @@
 //!
 //! Neither place is safe alone. A site may wipe the scratch space when an allocation ends, and one disk may hold all of OUT.
 //!
-//! | OUT is stored | A backup is kept | If it fails | After a success |
+//! | OUT is stored | A backup is kept | If it fails or hangs | After a success |
 //! |---|---|---|---|
 //! | On one of the job's hosts | Always | The node's disk counts as faulty | It stays, unless the files can be read again and are not to be kept |
 //! | Elsewhere, as far as can be seen | If the job has a stream | The node warns, and goes on. So it does beyond half of the free room | It goes |
@@ -18,6 +18,7 @@ use super::{spares, state_place};
 use crate::args::Job;
 use crate::end::End;
 use crate::lock::{FolderLock, TIME_TO_DIE};
+use crate::patience::Patience;
 use crate::record::{Attempt, Backup, Cleanup, NodeDisk, warn_of_no_backup};
 use crate::state::{StateDir, unless_hung};
 
@@ -28,6 +29,7 @@ pub struct Backups {
     /// See [`PeerList::server`].
     server: Option<String>,
     has_streams: bool,
+    patience: Patience,
 }
 
 impl Backups {
@@ -38,37 +40,54 @@ impl Backups {
         (list, host): (&PeerList, &str),
         attempt: &Attempt,
         disk: &mut NodeDisk,
+        patience: &Patience,
     ) -> Result<Option<Self>> {
         let (is_needed, has_streams) = (list.server.is_some(), !job.cluster.stream.is_empty());
         let Some(node) = disk.folder.node.filter(|_| is_needed || has_streams) else { return Ok(None) };
         let mut nodes_here = list.nodes_by_host.get(host).cloned().unwrap_or_default();
         nodes_here.insert(node);
-        let begin = || -> Result<Self> {
-            let state = state_place::for_backups(shared)?;
-            let folder_lock = state.lock(&job.assembly.out, Access::Shared)?;
-            let locks = (state.lock_task(list.id, node, TIME_TO_DIE)?, folder_lock);
-            Cleanup { earlier: None, ..attempt.cleanup() }.give_up_all_in(&state);
+        let (shared, id) = (shared.clone(), list.id);
+        let (cleanup, placement) = (Cleanup { earlier: None, ..attempt.cleanup() }, attempt.placement.clone());
+        let limit = (!is_needed).then(|| patience.clone());
+        let begin = move || {
+            let state = state_place::for_backups(&shared)?;
+            let folder_lock = state.lock(state.path(), Access::Shared)?;
+            let locks = (state.lock_task(id, node, TIME_TO_DIE)?, folder_lock);
+            cleanup.give_up_all_in(&state);
             // The host may have run other nodes in earlier steps. A folder that cannot be moved stays where it is.
-            for other in state.folders()?.iter().filter(|it| it.id == list.id) {
+            for other in state.folders()?.iter().filter(|it| it.id == id) {
                 if let Some(number) = other.node.filter(|it| !nodes_here.contains(it))
-                    && let Ok(_lock) = state.lock_task(list.id, number, Duration::ZERO)
+                    && let Ok(_lock) = state.lock_task(id, number, Duration::ZERO)
                 {
-                    let _ = spares::unite(&state.folder(list.id, Some(node)), other);
+                    let _ = spares::unite(&state.folder(id, Some(node)), other);
                 }
             }
             let room = state.free_bytes() / 2 / nodes_here.len() as u64;
-            disk.backup = Some(Backup::new(NodeDisk::open(&state, &attempt.placement, node)?, is_needed, room)?);
-            Ok(Self { state, locks, server: list.server.clone(), has_streams })
+            anyhow::Ok((Backup::new(NodeDisk::open(&state, &placement, node)?, limit, room)?, state, locks))
         };
-        match unless_hung(job, begin) {
-            Err(error) if !is_needed => Ok(None).inspect(|_| warn_of_no_backup(&error)),
-            begun => begun.map(Some),
-        }
+        let begun = if is_needed {
+            unless_hung(job, begin)
+        } else {
+            patience.wait_for(begin).unwrap_or_else(|it| Err(it.into()))
+        };
+        let (backup, state, locks) = match begun {
+            Err(error) if !is_needed => return Ok(None).inspect(|_| warn_of_no_backup(&error)),
+            begun => begun?,
+        };
+        disk.backup = Some(backup);
+        Ok(Some(Self { state, locks, server: list.server.clone(), has_streams, patience: patience.clone() }))
     }
 
     /// Deals with the backups of the job once the task's node has ended.
     pub fn finish(self, cleanup: &Cleanup, end: &End) {
-        let Self { state, locks, server, has_streams } = self;
+        let (place, cleanup, end) = (self.state.path().display().to_string(), cleanup.clone(), end.clone());
+        if let Err(silence) = self.patience.clone().wait_for(move || self.tidy(&cleanup, &end)) {
+            tracing::warn!("{place} has not been cleared away: {silence}");
+        }
+    }
+
+    fn tidy(self, cleanup: &Cleanup, end: &End) {
+        let Self { state, locks, server, has_streams, .. } = self;
         let has_succeeded = matches!(end.outcome, Outcome::Published(_));
         let keep_state = cleanup.keep_state || has_streams && has_succeeded && server.is_some();
         if has_succeeded && server.is_none() {

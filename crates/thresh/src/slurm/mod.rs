@@ -38,7 +38,7 @@ use crate::state::{NodeDir, PEERS, STATE, StateDir};
 use crate::{allocation, end, inputs, machine, output};
 
 /// Runs this task's node until the job ends.
-pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
+pub fn run(job: &'static Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let missed = MissedJob::new(job, step);
     // Under `--force` it would wait for tasks that have ended. But a stream may be about to bring them other reads.
     let is_done = job.assembly.force && job.cluster.stream.is_empty() && missed.has_succeeded();
@@ -52,10 +52,11 @@ fn success_in(out: &Path) -> Outcome {
     Outcome::Published(Success { place: out.display().to_string(), ..Success::default() })
 }
 
-fn take_part(job: &Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> Result<()> {
+fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> Result<()> {
     let (out, scope) = (&job.assembly.out, Scope::AtMost(step.tasks_here + 1));
     let launcher = Launcher::Srun { home: std::path::absolute(out.join(STATE))?.to_string_lossy().into_owned() };
-    let own_state = |shared: &StateDir| state_place::choose(job, step, &launcher, shared);
+    let patience = &state_place::patience_with_scratch(job);
+    let own_state = |shared: &StateDir| state_place::choose(job, step, &launcher, shared, patience);
     let claims = Claims::on_out(job, &launcher, scope, || match StateDir::existing(&out.join(STATE)) {
         Some(shared) => own_state(&shared).ok(),
         None => state_place::without_home(job, &launcher),
@@ -108,7 +109,7 @@ fn take_part(job: &Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> 
         config.forfeited = thresh_files::out::held(out)?;
     }
     if task.saves_in_out() {
-        config.spill_dir = state_place::scratch_root();
+        (config.spill_dir, config.overflow_dir) = (state_place::scratch_root(), Some(state.path().to_owned()));
     }
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
@@ -116,6 +117,7 @@ fn take_part(job: &Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> 
     // Where Slurm has given a host up, the last task of this node lives on until it gives up too.
     let node_lock = state.lock_task(list.id, place.node, config.pause_limit.max(TIME_TO_DIE));
     let (cleanup, node_lock) = (attempt.cleanup(), node_lock.map_err(|error| Transient(format!("{error:#}")))?);
+    state_place::tidy_unused_scratch(job, [&state, &shared], cleanup.clone(), patience);
     task.begin(&attempt, place)?;
     attempt.placement.create(&home, None)?.add_disk(&task.disk_name())?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
@@ -133,7 +135,7 @@ fn take_part(job: &Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> 
     let mut disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
     let backups = task
         .saves_in_out()
-        .then(|| Backups::begin(job, &shared, (&list, &step.node_name), &attempt, &mut disk))
+        .then(|| Backups::begin(job, &shared, (&list, &step.node_name), &attempt, &mut disk, patience))
         .transpose()?;
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress };
     let mut end = node.run(attempt.pipes, hook)?;
@@ -289,8 +291,6 @@ impl Task<'_> {
         {
             brought.move_to(&own)?;
         }
-        state_place::unused_scratch(self.job, self.state, self.shared)
-            .inspect(|it| attempt.cleanup().give_up_all_in(it));
         attempt.begin(self.state, place.node)
     }
 

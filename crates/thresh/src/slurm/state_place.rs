@@ -12,34 +12,44 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Job;
 use crate::inputs::is_gone;
-use crate::record::{Found, Identity, Launcher, Scope, Stage};
+use crate::patience::Patience;
+use crate::record::{Cleanup, Found, Identity, Launcher, Scope, Stage};
 use crate::slurm_step::Step;
 use crate::state::{StateDir, unless_hung};
 
+/// How long a task waits for scratch space that it can do without. The rest of the pause limit is left for going on.
+pub fn patience_with_scratch(job: &Job) -> Patience {
+    Patience::of_seconds((job.cluster.pause_limit / 4).clamp(2, 30))
+}
+
 /// Gives the task's state folder. `shared` is `OUT/state`.
-pub fn choose(job: &Job, step: &Step, launcher: &Launcher, shared: &StateDir) -> Result<StateDir> {
+pub fn choose(
+    job: &'static Job,
+    step: &Step,
+    launcher: &Launcher,
+    shared: &StateDir,
+    patience: &Patience,
+) -> Result<StateDir> {
     let identity = Identity::of(job, launcher.clone())?;
-    let jobs_in = |state: &StateDir| {
-        let may_be_meant = |it: &Found| !it.record.is_replaced || it.record.names == identity.names;
-        let mut all = Found::all(job, &identity, Some(state), Scope::AtMost(1))?;
-        all.retain(|it| identity.concerns(&it.record) && it.is_at_home && it.disks.is_some() && may_be_meant(it));
-        anyhow::Ok(all.into_iter().filter(|it| !it.folders.is_empty()))
-    };
     let lacks_files = job.assembly.paths()?.iter().any(|path| is_gone(path));
     let by_default = || {
-        // An earlier release has saved all jobs in the scratch space.
-        let is_needed = |it: Found| lacks_files || it.has_stream() || it.record.stage == Stage::Kept;
-        let is_in_scratch = match StateDir::existing(&scratch_path(shared.path())) {
-            Some(scratch) => scratch.has_old_folders()? || jobs_in(&scratch)?.any(is_needed),
-            None => false,
-        };
-        let must_last = job.cluster.keep_state || !job.cluster.stream.is_empty();
-        let is_in_out = !is_in_scratch && (must_last || jobs_in(shared)?.next().is_some());
-        if is_in_out { Ok(shared.clone()) } else { private_folder(&scratch_path(shared.path())) }
+        let (scratch, must_last) =
+            (scratch_path(shared.path()), job.cluster.keep_state || !job.cluster.stream.is_empty());
+        if !must_last && jobs_in(job, &identity, shared)?.is_empty() {
+            return private_folder(&scratch);
+        }
+        // An earlier release has saved all jobs in the scratch space. If that hangs, this host counts as one with a new disk.
+        let (identity, path) = (identity.clone(), scratch.clone());
+        let is_in_scratch = patience.wait_for(move || {
+            let Some(scratch) = StateDir::existing(&path) else { return Ok(false) };
+            let is_needed = |it: &Found| lacks_files || it.has_stream() || it.record.stage == Stage::Kept;
+            anyhow::Ok(scratch.has_old_folders()? || jobs_in(job, &identity, &scratch)?.iter().any(is_needed))
+        });
+        if is_in_scratch.unwrap_or(Ok(false))? { private_folder(&scratch) } else { Ok(shared.clone()) }
     };
     let state = if job.cluster.state_dir.is_some() { StateDir::of(job)? } else { unless_hung(job, by_default)? };
     // Whatever cannot be read is left for later checks to report.
-    let jobs = unless_hung(job, || jobs_in(&state)).into_iter().flatten();
+    let jobs = unless_hung(job, || jobs_in(job, &identity, &state)).into_iter().flatten();
     // With more folders than tasks, the hosts probably share them.
     let shared_by_hosts = jobs.filter(|it| it.folders.len() > step.tasks_here || state.path() == shared.path());
     match shared_by_hosts.max_by_key(|it| (it.record.command == Some(identity.command), it.record.generation)) {
@@ -48,16 +58,26 @@ pub fn choose(job: &Job, step: &Step, launcher: &Launcher, shared: &StateDir) ->
     }
 }
 
+/// The jobs of this OUT that the command may mean, and that have folders in `state`.
+fn jobs_in(job: &Job, identity: &Identity, state: &StateDir) -> Result<Vec<Found>> {
+    let may_be_meant = |it: &Found| !it.record.is_replaced || it.record.names == identity.names;
+    let mut all = Found::all(job, identity, Some(state), Scope::AtMost(1))?;
+    all.retain(|it| identity.concerns(&it.record) && it.is_at_home && it.disks.is_some() && may_be_meant(it));
+    Ok(all.into_iter().filter(|it| !it.folders.is_empty()).collect())
+}
+
 /// Gives the folder that the task has on its own, if any. Other tasks may have cleared `OUT/state` away already.
 pub fn without_home(job: &Job, launcher: &Launcher) -> Option<StateDir> {
     let in_scratch = scratch_path(launcher.home()?.as_ref());
     StateDir::existing(&if job.cluster.state_dir.is_some() { StateDir::path_of(job) } else { in_scratch })
 }
 
-/// Gives this host's folder in the scratch space, if it has one and the task has chosen another.
-pub fn unused_scratch(job: &Job, state: &StateDir, shared: &StateDir) -> Option<StateDir> {
-    let path = Some(scratch_path(shared.path())).filter(|it| job.cluster.state_dir.is_none() && it != state.path())?;
-    StateDir::existing(&path)
+/// Gives up what earlier jobs have left in this host's scratch space, if the task has chosen another folder.
+pub fn tidy_unused_scratch(job: &Job, [state, shared]: [&StateDir; 2], cleanup: Cleanup, patience: &Patience) {
+    let path = scratch_path(shared.path());
+    if job.cluster.state_dir.is_none() && path != state.path() {
+        let _ = patience.wait_for(move || StateDir::existing(&path).map(|it| cleanup.give_up_all_in(&it)));
+    }
 }
 
 /// A digest of where a task looks for folders. Slurm gives each job another `SLURM_TMPDIR`, and removes the last.

@@ -14,6 +14,8 @@
 //   UNREADABLE  no read at an offset succeeds in the file with this path
 //   READS_HANG  if this is set too, no read of that file ever returns
 //   HUNG        no folder whose path contains this is ever listed
+//   FROZEN      looks, writes at an offset and syncs hang where the real path contains this, while the file FROZEN_WHILE exists
+//   NO_ROOM_FOR_SPILLS no file without a name can grow beyond 256 KiB in a folder whose path contains this
 //   CACHED      a look at a path that ends in this shows the file `CACHED.before`, as NFS shows attributes that it has cached
 //   MOUNTS      a file that is read in place of /proc/self/mountinfo
 //   TIMES       `one` gives each file's time of modification as its time of change, and `coarse` gives both in even seconds
@@ -57,12 +59,22 @@ static int fails(void) {
     return 1;
 }
 
+static int has_in_path(int file, const char *part) {
+    if (!part) return 0;
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part);
+}
+
+static void hang_if_frozen(int file, const char *path) {
+    const char *part = getenv("FROZEN");
+    if (!has_in_path(file, part) && !(part && path && strstr(path, part))) return;
+    while (access(getenv("FROZEN_WHILE"), F_OK) == 0) usleep(100000);
+}
+
 static int note_sync(int file, int result) {
-    if (getenv("SLOW_SYNC")) {
-        char link[32], path[4096] = "";
-        sprintf(link, "/proc/self/fd/%d", file);
-        if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("SLOW_SYNC"))) usleep(1500000);
-    }
+    hang_if_frozen(file, NULL);
+    if (has_in_path(file, getenv("SLOW_SYNC"))) usleep(1500000);
     struct statx found;
     if (result == 0 && getenv("SYNCED") && statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found) == 0) {
         int log = open(getenv("SYNCED"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
@@ -155,6 +167,7 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
     // The standard library tries the call out with a null pointer.
     const char *volatile named = path, *name = getenv("CACHED");
     char before[4096];
+    hang_if_frozen(folder, named);
     if (!name || !named || strlen(path) < strlen(name) || strcmp(path + strlen(path) - strlen(name), name) != 0) {
         int result = show_mode(REAL(statx)(folder, named, flags, mask, found), folder, named, found);
         if (result == 0 && getenv("TIMES")) blur_times(found);
@@ -182,7 +195,9 @@ ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
     if (getenv("EXIT_CODE")) _exit(atoi(getenv("EXIT_CODE")));
-    if (!getenv("DISK_FULL")) return REAL(pwrite64)(file, bytes, count, offset);
+    hang_if_frozen(file, NULL);
+    int is_spill = has_in_path(file, getenv("NO_ROOM_FOR_SPILLS")) && has_in_path(file, "(deleted)");
+    if (!getenv("DISK_FULL") && !(is_spill && offset + count > 256 << 10)) return REAL(pwrite64)(file, bytes, count, offset);
     errno = ENOSPC;
     return -1;
 }

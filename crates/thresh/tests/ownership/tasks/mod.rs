@@ -4,6 +4,7 @@ mod kept_reads;
 mod later_steps;
 mod lost_out;
 mod meeting;
+mod sick_scratch;
 mod sites;
 mod step_memory;
 

@@ -60,6 +60,7 @@ fn config() -> Config {
         inputs: Vec::new(),
         out: Default::default(),
         spill_dir: Default::default(),
+        overflow_dir: None,
         cram_reference: None,
         first_out: None,
         objection: None,
