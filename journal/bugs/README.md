@@ -544,7 +544,7 @@ not in this repository, since the tests have taken their place.
 - [A serving job of `srun` that had lacked two tasks could not be restarted](serving-srun-job-that-lacked-two-tasks-cannot-be-restarted.md)
 - [Noisy reads of a few kilobases with contaminants passed for an assembly](short-noisy-reads-with-contaminants-pass-for-an-assembly.md)
 - [A shortened file passed for a mended one when another had been damaged](shortened-file-passes-when-another-was-damaged.md)
-- [A shuffled part of a file counts twice (open in part)](shuffled-part-of-a-file-counts-twice.md)
+- [A shuffled part of a file counted twice](shuffled-part-of-a-file-counts-twice.md)
 - [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
 - [A state disk that was sick from the start failed a job of `--peers` if that host had a pipe](sick-disk-fails-a-peers-job-whose-host-has-a-pipe.md)
 - [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)

@@ -1,4 +1,4 @@
-# A shuffled part of a file counts twice (open in part)
+# A shuffled part of a file counted twice
 
 **Found by.** The developer of the readers, a model.
 
@@ -12,5 +12,19 @@
 
 **Cost.** One more pass over the saved batches, if hosts of `--peers` name different files or have pipes.
 
-**What is left.** Two files that are named on one host both count, even if they are copies, since that is the documented way to count both. A user who means that and one whose glob has caught a subsample
-give the same command. A copy draws a warning there, and a part none, which would cost every job of several lanes that pass. [The script](../../tests/known/hosts/shuffled-part-of-a-file-counts-twice.py) is expected to fail.
+## In one command
+
+**How it showed.** One command named both files. They counted without a word, though a copy draws a warning.
+
+**Fix.** The files of one host are compared too, and a part draws that warning.
+
+Both still count, as the manual says of all files that one command names. A user who means that and one whose pattern has caught a subsample give the same command.
+
+| Other option | Why not |
+|---|---|
+| Refuse the job | `4d8eec97` documents that copies count, and that raw files beside trimmed ones only draw a warning. A file that was only filtered is a part of its raw one |
+| Leave the part out | It would change the results of that documented use, and a sample of 256 reads does not show that no other read is lost |
+
+**Test.** `a_part_of_a_file_that_the_same_command_names_draws_a_warning_and_another_lane_does_not`, which fails without the fix.
+
+**Cost.** Every job of several lanes reads its saved batches once more, and hashes the first word of each read.

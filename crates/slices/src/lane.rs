@@ -43,7 +43,8 @@ pub(crate) struct LaneState<'a> {
     pub outcome: Option<Outcome>,
     /// The first record that is known to have another name than its mate, or `u64::MAX`.
     first_wrong_name: u64,
-    next_ordinal: u64,
+    /// The first batch that has not been [taken](Self::take_complete).
+    pub next_ordinal: u64,
     /// For the batches from `next_ordinal` on whose start has been found: the first record, and the rank that read it.
     starts: VecDeque<(u64, usize)>,
 }
@@ -56,6 +57,10 @@ impl<'a> LaneState<'a> {
 
     pub fn is_active(&self) -> bool {
         self.outcome.is_none()
+    }
+
+    pub fn has_gzip(&self) -> bool {
+        self.files.iter().any(|file| file.is_gzip)
     }
 
     pub fn packing(&self, file: usize) -> Packing {
@@ -92,12 +97,17 @@ impl<'a> LaneState<'a> {
     }
 
     /// Removes and returns the batches that have become complete. `lane` is this lane's index.
-    pub fn take_complete(&mut self, lane: usize) -> Vec<CompleteBatch> {
+    ///
+    /// The last batch of gzip shows that all others are sound. So it waits for a superstep if any that `is_held` has yet to be compared.
+    pub fn take_complete(&mut self, lane: usize, is_held: impl Fn(u64) -> bool) -> Vec<CompleteBatch> {
         let parsed = self.files.iter().map(|file| file.position.records).min().expect("a lane has a file");
         let count_error = self.count_error();
         let ends_in_orphan =
             matches!(self.task.files, Lane::Interleaved(_)) && self.files[0].is_finished() && parsed % 2 == 1;
         let is_finished = count_error.is_none() && !ends_in_orphan && self.files.iter().all(FileState::is_finished);
+        let awaits_comparison =
+            self.has_gzip() && (self.next_ordinal..).take(self.starts.len().saturating_sub(1)).any(is_held);
+        let is_finished = is_finished && !awaits_comparison;
         if is_finished && self.next_ordinal == 0 && self.starts.is_empty() {
             // An empty text has one batch too.
             self.starts.push_back((0, self.task.readers[0]));

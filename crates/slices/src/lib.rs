@@ -23,7 +23,8 @@
 //! - A batch is saved only if all slices up to its end fit together. The last batch is saved only once every CRC of
 //!   its lane has been checked, and both files have turned out to have equally many records.
 //! - A node holds one slice's text for each thread, and the chunks of about two supersteps.
-//! - After a fault, reading resumes at the last slice before the first missing batch (`resume`).
+//! - After a fault, reading resumes at the last slice before the first missing batch (`resume`). The batches of gzip
+//!   that it passes again are compared with those that are held.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

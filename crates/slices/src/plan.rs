@@ -65,7 +65,7 @@ pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], paces: &Paces, un
             readers.iter().map(|&rank| threads[rank] as f64 * left as f64 / visible_text[rank] as f64).sum();
         let worthwhile = (4 * left / unit_bytes) as usize;
         let mut per_file = ((share / files as f64).round() as usize).min(free_threads.min(worthwhile) / files).max(1);
-        let has_gzip = lane.files.iter().any(|file| file.is_gzip);
+        let has_gzip = lane.has_gzip();
         if per_file < FEWEST_SHARING_THREADS && has_gzip {
             per_file = 1;
         }

@@ -3,9 +3,11 @@
 //! A gzip file can be entered only where the preceding 32 KiB of text are known. Each node therefore remembers that
 //! text, with the position, for the slices that it has read most recently. A fault loses only the batches that were on
 //! their way, so the surviving nodes have such an access point shortly before them. If there is none, as after a restart
-//! of the whole job, the lane is read from its start and the batches that exist are skipped.
+//! of the whole job, the lane is read from its start.
+//!
+//! An access point has the CRC of the text before it. So it serves only if the batches of that very text are the ones that are held.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
@@ -24,28 +26,44 @@ pub(crate) struct AccessPoint {
     pub carry: Option<Carry>,
 }
 
-/// The access points that one node knows, each with its lane's id and the index of its file. The oldest come first.
+/// The access points that one node knows.
 #[derive(Default)]
-pub struct AccessPoints(VecDeque<(u64, usize, AccessPoint)>);
+pub struct AccessPoints {
+    /// Each has its lane's id and the index of its file. The oldest come first.
+    points: VecDeque<(u64, usize, AccessPoint)>,
+    /// For each lane, the ordinal below which the reading that gave those has saved or compared all batches.
+    made: BTreeMap<u64, u64>,
+}
 
 impl AccessPoints {
     pub(crate) fn add(&mut self, lane_id: u64, file: usize, point: AccessPoint) {
-        if self.0.len() == MOST_KEPT {
-            self.0.pop_front();
+        if self.points.len() == MOST_KEPT {
+            self.points.pop_front();
         }
-        self.0.push_back((lane_id, file, point));
+        self.points.push_back((lane_id, file, point));
+    }
+
+    pub(crate) fn note_made(&mut self, lane_id: u64, ordinal: u64) {
+        self.made.insert(lane_id, ordinal);
     }
 
     /// Returns where each file of each lane is to begin. The whole team must call this, and all get the same.
-    pub(crate) fn agree(&self, team: &Team, tasks: &[Task]) -> Result<Vec<[AccessPoint; 2]>> {
-        if tasks.iter().all(|task| task.missing.start == 0) {
-            return Ok(vec![Default::default(); tasks.len()]);
+    pub(crate) fn agree(&mut self, team: &Team, tasks: &[Task]) -> Result<Vec<[AccessPoint; 2]>> {
+        let mut starts = vec![<[AccessPoint; 2]>::default(); tasks.len()];
+        if tasks.iter().any(|task| task.missing.start > 0) {
+            let sound_to =
+                |task: &Task| task.missing.start.min(self.made.get(&task.id).copied().unwrap_or(0)) * task.batch_span();
+            let firsts =
+                self.furthest(team, tasks, 0, |lane, position| position.parsed_to <= sound_to(&tasks[lane]))?;
+            let seconds =
+                self.furthest(team, tasks, 1, |lane, position| position.records <= firsts[lane].position.records)?;
+            starts = firsts.into_iter().zip(seconds).map(Into::into).collect();
         }
-        let missing_from = |lane: usize| tasks[lane].missing.start * tasks[lane].batch_span();
-        let firsts = self.furthest(team, tasks, 0, |lane, position| position.parsed_to <= missing_from(lane))?;
-        let seconds =
-            self.furthest(team, tasks, 1, |lane, position| position.records <= firsts[lane].position.records)?;
-        Ok(firsts.into_iter().zip(seconds).map(Into::into).collect())
+        for (task, start) in tasks.iter().zip(&starts) {
+            let is_before = |file: usize, it: &AccessPoint| it.position.file_offset <= start[file].position.file_offset;
+            self.points.retain(|(id, file, point)| *id != task.id || is_before(*file, point));
+        }
+        Ok(starts)
     }
 
     /// For one file of each lane, returns the furthest usable access point that any node has.
@@ -59,7 +77,7 @@ impl AccessPoints {
         let further = |a: AccessPoint, b: AccessPoint| std::cmp::max_by_key(a, b, |point| point.position.file_offset);
         let own = tasks.iter().enumerate().map(|(lane, task)| {
             let usable = self
-                .0
+                .points
                 .iter()
                 .filter(|(id, index, point)| (*id, *index) == (task.id, file) && is_usable(lane, &point.position));
             usable.map(|(_, _, point)| point.clone()).fold(AccessPoint::default(), further)

@@ -109,6 +109,10 @@ impl<'a> Saver<'a> {
         let made = assemble(&self.tasks[batch.lane].files, batch, chunks, &mut builder);
         self.idle_builders.lock().push(builder);
         match made {
+            Ok(made) if !self.node.is_missing(batch.lane, batch.ordinal) => {
+                self.node.note_progress();
+                return self.node.ensure_same(batch.lane, batch.ordinal, &made);
+            }
             Ok(made) => return self.node.save(batch.lane, batch.ordinal, made),
             Err(refusal) => self.refusals.lock().push((batch.lane, refusal)),
         }

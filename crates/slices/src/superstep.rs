@@ -289,10 +289,13 @@ impl<'a> Reading<'a> {
             }
         }
 
-        let active = self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.is_active());
-        let mut batches: Vec<_> = active.flat_map(|(index, lane)| lane.take_complete(index)).collect();
+        let mut batches = Vec::new();
+        for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.is_active()) {
+            self.access_points.note_made(lane.task.id, lane.next_ordinal);
+            batches.extend(lane.take_complete(index, |ordinal| !self.node.is_missing(index, ordinal)));
+        }
         batches
-            .extract_if(.., |batch| !self.node.is_missing(batch.lane, batch.ordinal))
+            .extract_if(.., |it| !self.node.is_missing(it.lane, it.ordinal) && !self.lanes[it.lane].has_gzip())
             .for_each(|_| self.node.note_progress());
         let reads_in = |batch: &CompleteBatch| {
             (batch.records.end - batch.records.start) * self.lanes[batch.lane].files.len() as u64

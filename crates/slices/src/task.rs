@@ -15,7 +15,7 @@ pub struct Task<'a> {
     pub batch_bytes: u64,
     /// The ranks that can read the files, ascending. There is at least one.
     pub readers: Vec<usize>,
-    /// From the first missing batch to the last. It ends at `u64::MAX` if the lane's last batch is missing.
+    /// From the first missing batch to the last. It ends at `u64::MAX` if the lane is to be read to its end.
     pub missing: Range<u64>,
 }
 
@@ -49,6 +49,11 @@ pub trait Node: Sync {
 
     /// Saves a batch that this node owns.
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()>;
+
+    /// Fails unless a batch of gzip is the one that the team holds. The file's checksum covers only the latest reading.
+    fn ensure_same(&self, _lane: usize, _ordinal: u64, _batch: &Batch) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// How the reading of a lane ended. All nodes get the same.

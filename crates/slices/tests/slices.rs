@@ -89,6 +89,10 @@ impl Node for Recorder<'_> {
         if self.slices.fetch_add(1, Relaxed) < self.dies_after_slices { Ok(()) } else { Err(Interrupted::Dissolved) }
     }
 
+    fn ensure_same(&self, lane: usize, ordinal: u64, batch: &Batch) -> Result<()> {
+        if self.held[&(lane, ordinal)] == *batch { Ok(()) } else { Err(Interrupted::Dissolved) }
+    }
+
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {
         assert!(self.is_missing(lane, ordinal) && self.saved.lock().insert((lane, ordinal), batch).is_none());
         Ok(())
@@ -265,6 +269,24 @@ fn any_batches_can_be_made_again_with_or_without_access_points() {
             let run = job.run(&held, u64::MAX);
             held.extend(run.saved());
             assert!(run.is_success() && held == expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn gzip_never_gets_its_last_batch_while_another_that_is_held_differs_from_the_file() {
+    for seed in 0..40 {
+        let random = &mut Rng::with_seed(seed);
+        let contents = draw_texts(random, 600).map(|text| gzip(random, &text));
+        let job = Job::new(random, vec![contents]);
+        let mut held = job.by_one_reader().unwrap();
+        let ((_, count), _) = held.pop_last().unwrap();
+        let wrong = [count - 1, random.u64(1..count)][seed as usize % 2];
+        held.insert((0, wrong), held[&(0, 0)].clone());
+        // The second team has the access points of the first.
+        for _ in 0..2 {
+            let run = job.run(&held, u64::MAX);
+            assert!(!run.is_success() && run.saved().is_empty(), "seed {seed}");
         }
     }
 }

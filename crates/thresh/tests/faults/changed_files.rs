@@ -30,10 +30,13 @@ fn with_other_bases(bytes: &[u8], count: usize) -> Vec<u8> {
     other
 }
 
+fn segments(job: &Job, node: usize) -> impl Iterator<Item = fs::DirEntry> {
+    let files = fs::read_dir(job.disk(node)).unwrap().flatten();
+    files.filter(|file| file.file_name().to_string_lossy().starts_with("batches-"))
+}
+
 fn remove_batches(job: &Job) {
-    let files = job.all().flat_map(|node| fs::read_dir(job.disk(node)).unwrap().flatten());
-    let segments = files.filter(|file| file.file_name().to_string_lossy().starts_with("batches-"));
-    segments.for_each(|file| fs::remove_file(file.path()).unwrap());
+    job.all().flat_map(|node| segments(job, node)).for_each(|file| fs::remove_file(file.path()).unwrap());
 }
 
 /// It is not deflated, so that a base can be damaged without any sign but the checksum.
@@ -160,6 +163,23 @@ fn what_was_misread_from_a_gzip_file_does_not_stand_in_for_a_later_batch_that_is
         job.start_all();
         job.succeeds();
     }
+}
+
+#[test]
+fn what_was_misread_from_a_gzip_file_is_not_kept_if_its_reader_dies_before_the_checksum() {
+    let mut job = Setup::nodes(2).without_stream().prepare();
+    fs::write(job.path(FILE), gzip_file()).unwrap();
+    let at = places_of_bases(&gzip_file()).next().unwrap() as u64;
+    job.change(|script| script.damage = vec![Damage { file: FILE.into(), range: at..at + 1, byte: b'C' }]);
+    job.start_all();
+    job.await_first_team();
+    job.run_until([0], Spot::LATE_INGEST);
+    let saved_bytes = |node| segments(&job, node).map(|it| it.metadata().unwrap().len()).sum::<u64>();
+    eventually("node 1 has the copies", || (saved_bytes(1) >= saved_bytes(0)).then_some(()));
+    job.change(|script| script.damage.clear());
+    job.destroy(0);
+    job.release_all();
+    job.succeeds();
 }
 
 /// Only the last node names the file.

@@ -285,6 +285,26 @@ fn a_shuffled_part_of_another_hosts_file_is_refused_and_another_deep_lane_is_not
 }
 
 #[test]
+fn a_part_of_a_file_that_the_same_command_names_draws_a_warning_and_another_lane_does_not() {
+    let (sandbox, whole) = (Sandbox::new(), reads(1));
+    let mut records = Vec::from_iter(whole.as_bytes().chunks(whole.len() / 2500));
+    fastrand::Rng::with_seed(1).shuffle(&mut records);
+    sandbox.write("all.fq", &whole);
+    sandbox.write("part.fq", records[..1000].concat());
+    sandbox.write("rest.fq", records[1000..].concat());
+    for (command, options) in [("assemble", EXACT), ("count", "-k 21 -t 2")] {
+        let is_warned_of = |first: &str| {
+            let args = format!("{command} {options} -o {command}-{first} {first}.fq part.fq");
+            assert!(sandbox.start_logged(&args, "said").0.wait().unwrap().success());
+            let said = sandbox.read("said");
+            fs::remove_file(sandbox.path("said")).unwrap();
+            said.lines().any(|it| it.contains("part.fq") && it.contains("seems to be a part of"))
+        };
+        assert_eq!(["all", "rest"].map(is_warned_of), [true, false], "{command}");
+    }
+}
+
+#[test]
 fn a_pipe_that_joins_files_which_another_host_names_is_refused() {
     for (piped, is_refused) in [([1, 2], true), ([3, 2], true), ([3, 4], false)] {
         let hosts = Hosts::with([reads(1).as_bytes(), piped.map(reads).concat().as_bytes()]);

@@ -12,6 +12,7 @@ use super::assign::ReadTask;
 use super::batch_writer::BatchWriter;
 use super::inventory::BatchInventory;
 use super::read_failures::ReadFailures;
+use super::rereading::Rereading;
 use super::whole::{WholeReader, estimate_batches};
 use crate::config::Config;
 use crate::control::progress::Reporter;
@@ -34,6 +35,7 @@ pub(super) struct FileReader<'a> {
     pub stamper: Stamper,
     pub tails: &'a TailCache,
     pub read_failures: &'a ReadFailures,
+    pub rereading: Rereading<'a>,
     pub writer: BatchWriter<'a>,
     /// Where the further replicas go of what it reads alone.
     pub placement: Placement,
@@ -56,7 +58,7 @@ impl FileReader<'_> {
             files: self.sources[index].declared.files(),
             batch_bytes: self.sources[index].declared.batch_size,
             readers: readers.clone(),
-            missing: self.inventories[index].missing_range(),
+            missing: self.inventories[index].range_to_read(self.sources[index].is_compressed()),
         };
         let tasks: Vec<_> = sliced.iter().map(task).collect();
         let sliced: &[usize] = &sliced.iter().map(|&(index, _)| index).collect::<Vec<_>>();
@@ -102,22 +104,20 @@ impl FileReader<'_> {
                 ReadTask::Batch { source, ordinal } => batches.push((source, ordinal)),
             }
         }
-        let save = |source, ordinal, batch| {
-            self.ensure_unmodified(source).and_then(|()| self.save(&self.placement, source, ordinal, batch))
-        };
 
         let inflating = self.config.workload(0).inflating_threads(self.config.memory);
         let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
         team.map(wholes, |source| {
             let stop = |error| self.interrupt(source, error, 0..u64::MAX);
             self.whole.read(&sources[source], threads, stop, |ordinal, batch| {
+                self.ensure_unmodified(source)?;
                 if !self.inventories[source].holds(ordinal) {
-                    return save(source, ordinal, batch).map(ControlFlow::Continue);
+                    return self.save(&self.placement, source, ordinal, batch).map(ControlFlow::Continue);
                 }
                 // Reaching the first missing batch may take minutes. A member that showed no progress for so long
                 // would be taken for stuck, and dropped from the team.
                 self.reporter.advance();
-                Ok(ControlFlow::Continue(()))
+                self.rereading.ensure_same(&sources[source], ordinal, &batch).map(ControlFlow::Continue)
             })
         })?;
         self.reporter.expect(batches.len());
@@ -128,8 +128,9 @@ impl FileReader<'_> {
             let input = inputs.get(&sources[source].declared.name).map_err(|it| self.interrupt(source, it, 0..0))?;
             // A file that has been cut short since the inventory may not have this batch.
             self.ensure_unmodified(source)?;
-            let batch = input.read_batch(ordinal, size, scratch);
-            save(source, ordinal, batch.map_err(stop)?)
+            let batch = input.read_batch(ordinal, size, scratch).map_err(stop)?;
+            self.ensure_unmodified(source)?;
+            self.save(&self.placement, source, ordinal, batch)
         };
         team.for_each(batches.len(), Scratch::default, read_batch).map(drop)
     }
@@ -196,6 +197,10 @@ impl thresh_slices::Node for SliceNode<'_> {
 
     fn note_progress(&self) {
         self.reader.whole.note_progress();
+    }
+
+    fn ensure_same(&self, lane: usize, ordinal: u64, batch: &Batch) -> Result<()> {
+        self.reader.rereading.ensure_same(&self.reader.sources[self.sliced[lane]], ordinal, batch)
     }
 
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {

@@ -218,10 +218,12 @@ impl BatchInventory {
         self.held.count_ones(..) as u64
     }
 
-    /// Returns the ordinals from the first missing batch to the last. The end is `u64::MAX` if it is not known yet.
-    pub fn missing_range(&self) -> Range<u64> {
+    /// Returns the ordinals from the first missing batch to the last. The end is `u64::MAX` if it is not known yet, or if only the
+    /// checksum at the end of the file can show that they are sound.
+    pub fn range_to_read(&self, is_compressed: bool) -> Range<u64> {
         let first = (0..).find(|&ordinal| !self.holds(ordinal)).expect("only so many are held");
-        first..self.missing().last().map_or(u64::MAX, |last| last + 1)
+        let last = self.missing().last().filter(|_| !is_compressed || !self.proven.is_empty());
+        first..last.map_or(u64::MAX, |last| last + 1)
     }
 
     /// Returns the ordinals of the missing batches. It returns none as long as the number of batches is not known.

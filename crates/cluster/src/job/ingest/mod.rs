@@ -18,6 +18,7 @@ mod parts;
 mod read_failures;
 mod reconcile;
 mod repeats;
+mod rereading;
 mod restore;
 mod slow_partners;
 mod streams;
@@ -42,6 +43,7 @@ pub(super) use self::numbering::Reads;
 use self::numbering::{number_batches, provenance, read_lane};
 use self::read_failures::ReadFailures;
 use self::reconcile::{Lacking, Reconciled, reconcile_replicas};
+use self::rereading::Rereading;
 pub(crate) use self::streams::StreamBindings;
 use self::whole::WholeReader;
 use crate::config::Config;
@@ -178,6 +180,7 @@ impl Ingest<'_> {
                     stamper: self.stamper,
                     tails,
                     read_failures: &cache.read_failures,
+                    rereading: Rereading::new(self, &sources, &inventories, &replicas)?,
                     writer: self.batch_writer(),
                     placement: self.member.placement_for_reader(assignment.shares[team.rank()]),
                 };

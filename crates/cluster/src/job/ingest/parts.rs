@@ -6,15 +6,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::Result;
+use thresh_reads::PackedRead;
 
 use super::Ingest;
-use super::repeats::{Couple, digest_of};
+use super::repeats::{Couple, digest_of, is_of_one_host};
 use crate::source::{Source, SourceId};
 use crate::store::Replica;
 
 const PROBES: usize = 256;
+const START_BITS: u32 = 18;
 const LEAST_FOUND_ONCE: usize = 64;
 /// The counts of so many couples of sources are held at a time.
 const COUPLES_AT_ONCE: usize = 4096;
@@ -26,12 +29,12 @@ type Probes = BTreeMap<SourceId, Vec<(u64, u64)>>;
 type Counts = BTreeMap<[SourceId; 2], Vec<u8>>;
 
 impl Ingest<'_> {
-    /// Gives a source and a part of it, unless both are files that are named on one host. The whole team must call this.
-    pub(super) fn find_part<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Option<Couple<'a>>> {
-        let compared = sources.iter().filter(|&a| sources.iter().any(|b| are_apart([a, b])));
+    /// Gives some sources, each with a part of it. If any two such are not of one host, those are among them. The whole team must call this.
+    pub(super) fn find_parts<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Vec<Couple<'a>>> {
+        let compared = sources.iter().filter(|&a| sources.iter().any(|b| are_compared([a, b])));
         let compared = BTreeMap::from_iter(compared.map(|it| (it.id, it)));
         if compared.is_empty() {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let probes = self.probes(share)?;
         let mut by_digest = Vec::new();
@@ -41,11 +44,16 @@ impl Ingest<'_> {
         by_digest.sort_unstable();
         let from = |digest: u64| &by_digest[by_digest.partition_point(|it| it.0 < digest)..];
 
+        let mut starts = FixedBitSet::with_capacity(1 << START_BITS);
+        by_digest.iter().for_each(|it| starts.insert((it.0 >> (u64::BITS - START_BITS)) as usize));
+
+        let mut all = Vec::new();
         for searched in Vec::from_iter(compared.keys().copied()).chunks(COUPLES_AT_ONCE.div_ceil(compared.len())) {
             let counts = Mutex::new(Counts::new());
             let is_searched = |it: &Replica| searched.contains(&it.version.id.source);
             self.read_back(share, is_searched, |id, batch| {
-                let digests = batch.packed_reads().map(digest_of);
+                let digests =
+                    batch.packed_reads().filter(|read| starts.contains(start_of(read) as usize)).map(probe_of);
                 let mut found = Vec::from_iter(digests.filter(|&it| from(it).first().is_some_and(|next| next.0 == it)));
                 found.sort_unstable();
                 let mut counts = counts.lock();
@@ -59,12 +67,12 @@ impl Ingest<'_> {
             })?;
             let counts = self.member.team.all_reduce(counts.into_inner(), add_counts)?;
             let parts = counts.iter().filter(|(_, counts)| shows_part(counts));
-            let mut parts = parts.filter_map(|([whole, part], _)| Some([*compared.get(whole)?, *compared.get(part)?]));
-            if let Some(couple) = parts.find(|&couple| are_apart(couple)) {
-                return Ok(Some(couple));
-            }
+            let parts = parts.filter_map(|([whole, part], _)| Some([*compared.get(whole)?, *compared.get(part)?]));
+            all.extend(parts.filter(|&couple| are_compared(couple)));
+            all.sort_by_key(|couple| (is_of_one_host(couple), couple[1].id));
+            all.dedup_by_key(|couple| couple[1].id);
         }
-        Ok(None)
+        Ok(all)
     }
 
     fn probes(&self, share: &[&Replica]) -> Result<Probes> {
@@ -76,7 +84,7 @@ impl Ingest<'_> {
         }
         let is_wanted = |it: &Replica| wanted.contains(&it.version.id);
         let own = self.read_back(share, is_wanted, |id, batch| {
-            let all = batch.packed_reads().map(|read| (id.ordinal, digest_of(read))).collect();
+            let all = batch.packed_reads().map(|read| (id.ordinal, probe_of(read))).collect();
             add_probes(Probes::new(), Probes::from([(id.source, all)]))
         })?;
         self.member.team.all_reduce(own.into_iter().fold(Probes::new(), add_probes), add_probes)
@@ -84,10 +92,18 @@ impl Ingest<'_> {
 }
 
 /// What a client submits is compared with no file.
-fn are_apart([a, b]: Couple) -> bool {
-    let host = |it: &Source| it.declared.identities.first().map(|file| file.host);
-    host(a).zip(host(b)).is_some_and(|(a, b)| a != b)
-        || a.id != b.id && (a.declared.is_pipe_of_peer() || b.declared.is_pipe_of_peer())
+fn are_compared(couple: Couple) -> bool {
+    let are_files = couple.iter().all(|it| !it.declared.identities.is_empty());
+    couple[0].id != couple[1].id && (are_files || couple.iter().any(|it| it.declared.is_pipe_of_peer()))
+}
+
+fn start_of(read: &PackedRead) -> u64 {
+    thresh_dna::mix(read.first_word()) >> (u64::BITS - START_BITS)
+}
+
+/// A digest whose highest bits depend only on the read's first bases. So most reads need no other to be told from all probes.
+fn probe_of(read: PackedRead) -> u64 {
+    start_of(&read) << (u64::BITS - START_BITS) | digest_of(read) >> START_BITS
 }
 
 fn shows_part(counts: &[u8]) -> bool {

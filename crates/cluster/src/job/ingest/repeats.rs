@@ -5,8 +5,8 @@
 //! - One has the very same reads as the other, or as its first or second mates, in any order.
 //! - One has the first reads of the other in a row, anywhere. So it may have been added to, or be several files in one.
 //!
-//! As always, two files that are named on one host count twice with a warning, and only the first sign is sought for that. Any others are refused,
-//! and so is a source that is [a part of another](super::parts).
+//! Any source may also be [a part of another](super::parts). As always, two files that are named on one host count twice with a
+//! warning. Any others are refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,15 +45,22 @@ impl Ingest<'_> {
         let (copies, equal): (Vec<_>, Vec<_>) =
             self.equal_sources(sources, &share)?.into_iter().partition(is_of_one_host);
         let repeated = if equal.is_empty() { self.overlapping_sources(sources, &share)? } else { equal };
-        let repeated = repeated.first().map_or_else(|| self.find_part(sources, &share), |&it| Ok(Some(it)))?;
-        if let Some([first, second]) = repeated {
+        let repeated = if repeated.is_empty() { self.find_parts(sources, &share)? } else { repeated };
+        let (parts, repeated): (Vec<_>, Vec<_>) = repeated.into_iter().partition(is_of_one_host);
+        if let Some([first, second]) = repeated.first() {
             return Err(self.reporter.fail(Outcome::Refused(format!(
                 "{first} and {second} have brought the same reads, which would count twice; give those on one host only, and remove the \
                  state folder on every host"
             ))));
         }
-        if let Some([first, second]) = copies.first().filter(|_| self.member.rank() == 0) {
-            tracing::warn!("{first} seems to be a copy of {second}; both are counted");
+        if self.member.rank() == 0 {
+            if let Some([first, second]) = copies.first() {
+                tracing::warn!("{first} seems to be a copy of {second}; both are counted");
+            }
+            let is_known = |it: &Couple| begin_alike(it) || copies.iter().flatten().any(|copy| copy.id == it[1].id);
+            for [whole, part] in parts.into_iter().filter(|it| !is_known(it)) {
+                tracing::warn!("{part} seems to be a part of {whole}; both are counted");
+            }
         }
         Ok(())
     }
@@ -160,7 +167,12 @@ fn couples(sources: &[Source]) -> impl Iterator<Item = Couple<'_>> {
     })
 }
 
-fn is_of_one_host(couple: &Couple) -> bool {
+/// Such files have drawn a warning at the start.
+fn begin_alike([first, second]: &Couple) -> bool {
+    first.declared.identities.iter().any(|a| second.declared.identities.iter().any(|b| a.start == b.start))
+}
+
+pub(super) fn is_of_one_host(couple: &Couple) -> bool {
     let [first, second] = couple.map(|it| it.declared.identities.first().map(|file| file.host));
     first.is_some() && first == second
 }
