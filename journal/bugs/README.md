@@ -502,12 +502,14 @@ not in this repository, since the tests have taken their place.
 - [A rename that NFS had sent twice failed a job for good](resent-rename-fails-a-job-for-good.md)
 - [A simulated job that is restarted waits for a crawling disk for longer than the judge allows](restart-waits-for-a-crawling-disk.md)
 - [A serving job failed beside a file of the user's, once both holders of a part had been restarted](restarted-holders-of-parts-forget-them.md)
+- [An OUT that was restored wrote over the later manifests of the backups](restored-out-overwrites-the-manifests-of-the-backups.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
 - [A resume failed if nodes took longer than the pause limit to check their batches](resume-fails-while-nodes-check-their-batches.md)
 - [A resume waited for ever if reading the saved batches hung on all nodes](resume-waits-for-ever-on-a-hung-disk.md)
 - [A resume hung if one program wrote two named pipes, and only one had been saved](resume-with-two-pipes-of-one-writer-hangs.md)
 - [A resume without a lost peer dropped its saved reads](resume-without-a-lost-peer-drops-its-saved-reads.md)
 - [A resumed job leaves out a file that was added](resumed-job-leaves-out-a-file-that-was-added.md)
+- [A job of `srun` that returned to earlier hosts forgot acknowledged reads](return-to-earlier-hosts-forgets-acknowledged-reads.md)
 - [A node that came back paused the host that was assembling alone](returning-node-fails-the-host-that-assembles-alone.md)
 - [A node that came back held up what was left of a team, and a sound node failed](returning-node-holds-up-the-rest-of-a-team.md)
 - [A returning peer stopped the survivors of a rack](returning-peer-stops-the-survivors-of-a-rack.md)

@@ -6,7 +6,7 @@
 //! launch.json      what `assemble` gave the nodes that it started
 //! rendezvous-*/    where the tasks of `srun` find each other
 //! job-ID/node-N/   one node's saved batches and checkpoints, its `pid`, and its copy of the job's record
-//! job-ID/hosts/    in `OUT/state` under `srun`: the record, and a file for each disk that has taken part
+//! job-ID/hosts/    in `OUT/state` under `srun`: the record, and files that name its disks and its last team
 //! .thresh-*        locks, and marks that say which of these thresh has made
 //! ```
 //!
@@ -311,6 +311,8 @@ impl NodeDir {
     pub const BATCHES: &str = "batches-";
     /// How the names begin that stand for the disks of a job of `srun`.
     pub const DISK: &str = "disk@";
+    /// The same for the members of its [last team](crate::record::LastTeam).
+    pub const MEMBER: &str = "member@";
 
     pub fn path(&self) -> &Path {
         self.folder.path()
@@ -379,6 +381,29 @@ impl NodeDir {
         self.folder.touch(&format!("{}{disk}", Self::DISK)).map_err(|error| cannot_write(self.path(), error))
     }
 
+    /// Notes a member of a team, and forgets that member's earlier teams.
+    pub fn replace_member(&self, team: &str, member: &str) -> Result<()> {
+        let name = [Self::MEMBER, team, member].concat();
+        let is_earlier = |it: &str| it.starts_with(Self::MEMBER) && it.ends_with(member) && it != name;
+        let noted = self.folder.touch(&name).and_then(|()| self.folder.remove_files(is_earlier));
+        noted.map_err(|error| cannot_write(self.path(), error))
+    }
+
+    /// The content of the files of its manifest. One that is missing is empty, which counts as torn.
+    pub fn manifests(&self) -> Result<Vec<Vec<u8>>> {
+        let read = |name: &&str| match thresh_files::read_own(self.path(), name) {
+            Err(error) if is_absent(&error) => Ok(Vec::new()),
+            read => read.map_err(|error| cannot_read(self.path(), error)),
+        };
+        SavedJob::FILES.iter().map(read).collect()
+    }
+
+    /// Puts those of another folder in their place.
+    pub fn replace_manifests(&self, contents: &[Vec<u8>]) -> Result<()> {
+        let mut files = SavedJob::FILES.iter().zip(contents);
+        files.try_for_each(|(name, it)| self.folder.write(name, it)).map_err(|error| cannot_write(self.path(), error))
+    }
+
     /// Notes which process runs the node, for the user.
     pub fn note_process(&self) -> Result<()> {
         let noted = self.folder.write_unsynced("pid", std::process::id().to_string().as_bytes());
@@ -410,7 +435,8 @@ impl NodeDir {
         // A job of `srun` ends with the last of its disks, so that its record is never missed while it exists.
         let disks =
             if self.node.is_none() { self.folder.remove_files(|it| it.starts_with(Self::DISK)) } else { Ok(()) };
-        let removed = disks.and_then(|()| self.folder.remove(NodeFiles::is_ours));
+        let removed =
+            disks.and_then(|()| self.folder.remove(|it| NodeFiles::is_ours(it) || it.starts_with(Self::MEMBER)));
         self.job_folder().remove_if_empty();
         removed.with_context(|| format!("cannot remove {}", self.path().display()))
     }

@@ -275,6 +275,9 @@ pub struct SavedJob {
 }
 
 impl SavedJob {
+    /// The names of the files that it is read from.
+    pub const FILES: [&str; 2] = FILES;
+
     /// Gives `None` if there is no sound manifest of a job with this [`crate::Config::job_id`].
     pub fn read(disk: &dyn Disk, job_id: u64) -> io::Result<Option<Self>> {
         Ok(read_latest(disk, job_id)?.map(|(_, manifest)| Self::of(manifest)))

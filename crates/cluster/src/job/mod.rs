@@ -71,6 +71,9 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
         node.first_out.get_or_init(|| OutState::of(&node.config.out));
     }
     let (spec, phases, publisher) = (&node.config.spec, context.phases(), context.publisher());
+    if !member.suppliers().contains(&member.rank()) {
+        node.disk.note_team(member.view.epoch);
+    }
     preflight::check(&member.team, &node.config, updates, reporter)?;
     preflight::protect_inputs(&member.team, (&node.config, node.stamper), updates, reporter)?;
     preflight::check_host_names(member, &node.config, &*node.network, updates, reporter)?;

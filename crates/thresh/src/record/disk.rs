@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thresh_cluster::{Disk, File, Keeping, Node};
 use thresh_files::NodeFiles;
 
-use super::{Backup, Found, Identity, Record, Stage, discard};
+use super::{Backup, Found, Identity, Membership, Record, Stage, discard};
 use crate::state::{NodeDir, StateDir};
 
 /// Where the nodes of a command keep their state, and the record that they keep there.
@@ -63,6 +63,7 @@ pub struct NodeDisk {
     pub folder: NodeDir,
     pub placement: Placement,
     pub backup: Option<Arc<Backup>>,
+    pub membership: Option<Membership>,
     files: RwLock<Arc<NodeFiles>>,
     /// The record as it was last written, or `None` once the node has ended. The lock is held while writing.
     record: Mutex<Option<Record>>,
@@ -75,7 +76,15 @@ impl NodeDisk {
         let (files, record) = (RwLock::new(Arc::new(folder.open()?)), folder.record()?);
         folder.note_process()?;
         let record = Mutex::new(Some(record.unwrap_or_else(|| placement.record.clone())));
-        Ok(Self { state: state.clone(), folder, placement: placement.clone(), backup: None, files, record })
+        Ok(Self {
+            state: state.clone(),
+            folder,
+            placement: placement.clone(),
+            backup: None,
+            membership: None,
+            files,
+            record,
+        })
     }
 
     /// Changes the record, and syncs it.
@@ -182,6 +191,14 @@ impl Disk for NodeDisk {
 
     fn restore_notes(&self) -> io::Result<bool> {
         self.in_backup(Self::restore_notes).and(self.files().restore_notes())
+    }
+
+    fn note_team(&self, epoch: u64) {
+        let Some(membership) = &self.membership else { return };
+        let folder = self.record.lock().as_ref().map(|it| it.copy);
+        if let Some(Err(error)) = folder.map(|it| membership.note(epoch, it)) {
+            tracing::warn!("{error:#}; resume this job only on the hosts that it has now");
+        }
     }
 
     fn begin_anew(&self, other_job: u64) -> io::Result<bool> {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use thresh_cluster::{FolderBeside, SavedJob, Source, SourceKind};
 
-use super::{Identity, Launcher, Record, Stage};
+use super::{Identity, LastTeam, Launcher, Record, Stage};
 use crate::args::Job;
 use crate::state::{NodeDir, STATE, StateDir};
 
@@ -24,6 +24,7 @@ pub struct Found {
     pub has_batches: bool,
     /// Under `srun`, the disks that have taken part in it. It is `None` if its home does not know it.
     pub disks: Option<BTreeSet<String>>,
+    pub last_team: LastTeam,
     /// Whether the command's own OUT is that home, by whatever path.
     pub is_at_home: bool,
 }
@@ -147,6 +148,7 @@ impl Found {
             manifests: Vec::from_iter(manifest),
             has_batches: names.iter().any(|name| name.starts_with(NodeDir::BATCHES)),
             disks: Some(BTreeSet::from_iter(disks)).filter(|it| !it.is_empty()),
+            last_team: LastTeam::among(&names),
             is_at_home: false,
         }))
     }
@@ -164,6 +166,7 @@ impl Found {
         self.folders.append(&mut other.folders);
         self.manifests.append(&mut other.manifests);
         self.disks = self.disks.take().or(other.disks);
+        self.last_team = other.last_team.max(std::mem::take(&mut self.last_team));
         self.has_batches |= other.has_batches;
         self.is_at_home |= other.is_at_home;
     }

@@ -11,6 +11,7 @@
 //! | `decide` | Turns those into resume, begin or refuse. It does no I/O |
 //! | `attempt` | Carries that out, for any launcher |
 //! | `disk` | Keeps the record of a running node up to date |
+//! | `last_team` | Notes in OUT which folders of a job of `srun` are the latest |
 //! | `backup` | Writes what a node saves to a second folder too |
 //! | `expendable` | Lets it do without that folder's earlier batches if their disk hangs |
 //! | `discard` | Deletes the folders that are of no more use |
@@ -23,6 +24,7 @@ mod discard;
 mod disk;
 mod expendable;
 mod found;
+mod last_team;
 mod results;
 pub mod upgrade;
 
@@ -39,6 +41,7 @@ pub use self::backup::{Backup, warn_of_no_backup};
 pub use self::discard::{Cleanup, empty_into};
 pub use self::disk::{NodeDisk, Placement};
 pub use self::found::{Found, Scope, jobs_beside};
+pub use self::last_team::{LastTeam, Membership};
 use crate::args::Job;
 
 /// The format of a job's folder and of its record. The first release had neither.

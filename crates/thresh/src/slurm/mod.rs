@@ -31,7 +31,7 @@ use crate::args::Job;
 use crate::exit::Transient;
 use crate::lock::{FolderLock, TIME_TO_DIE};
 use crate::node::{self, PlatformHook, StandaloneNode};
-use crate::record::{Attempt, Claims, Found, Launcher, NodeDisk, Refusal, Scope, Survey, upgrade};
+use crate::record::{Attempt, Claims, Found, Launcher, Membership, NodeDisk, Refusal, Scope, Survey, upgrade};
 use crate::resources::Resources;
 use crate::slurm_step::Step;
 use crate::state::{NodeDir, PEERS, STATE, StateDir};
@@ -119,7 +119,8 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
     let (cleanup, node_lock) = (attempt.cleanup(), node_lock.map_err(|error| Transient(format!("{error:#}")))?);
     state_place::tidy_unused_scratch(job, [&state, &shared], cleanup.clone(), patience);
     task.begin(&attempt, place)?;
-    attempt.placement.create(&home, None)?.add_disk(&task.disk_name())?;
+    let hosts = attempt.placement.create(&home, None)?;
+    hosts.add_disk(&task.disk_name())?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
     // Each task writes the list, since any other may have died by now.
@@ -133,6 +134,10 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
     }
 
     let mut disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
+    // Every step sees all folders that are in OUT.
+    let may_leave_folders_behind = survey.command.has_streams && !task.saves_in_out();
+    disk.membership =
+        may_leave_folders_behind.then(|| Membership { home: hosts, step: list.step, disk: task.disk_name() });
     let backups = task
         .saves_in_out()
         .then(|| Backups::begin(job, &shared, (&list, &step.node_name), &attempt, &mut disk, patience))
@@ -305,7 +310,8 @@ impl Task<'_> {
         let found = Found::read(folder, &self.survey.command.identity)?.context("a node's folder has just gone")?;
         let (job, node, has_batches) =
             (folder.id, folder.node.unwrap_or_default(), found.has_batches && !found.is_spent());
-        Ok(Claim { job, node, folder: found.record.copy, epoch: found.epoch(), has_batches })
+        let has_all_closings = found.manifests.iter().any(|it| !it.has_open_stream());
+        Ok(Claim { job, node, folder: found.record.copy, epoch: found.epoch(), has_batches, has_all_closings })
     }
 
     /// Gives all of a job's folders on this host if there are more than tasks. Only a host's first task looks. If it sees

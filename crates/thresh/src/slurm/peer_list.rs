@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::args::NOWHERE;
-use crate::record::Found;
+use crate::record::{Found, LastTeam};
 use crate::state::host_of_disk;
 
 /// What the tasks need to know of a job that they may resume.
@@ -18,6 +18,7 @@ pub struct Current {
     pub has_streams: bool,
     /// Each [`Registration::disk`] that has taken part in it.
     pub disks: BTreeSet<String>,
+    pub last_team: LastTeam,
     /// The `OUT/state` that has its record.
     pub home: String,
 }
@@ -25,7 +26,13 @@ pub struct Current {
 impl Current {
     pub fn of(job: &Found) -> Self {
         let home = job.record.launcher.home().unwrap_or_default().to_owned();
-        Self { id: job.id, has_streams: job.has_stream(), disks: job.disks.clone().unwrap_or_default(), home }
+        Self {
+            id: job.id,
+            has_streams: job.has_stream(),
+            disks: job.disks.clone().unwrap_or_default(),
+            last_team: job.last_team.clone(),
+            home,
+        }
     }
 }
 
@@ -105,6 +112,8 @@ pub struct Claim {
     /// That of its manifest, if it has a sound one.
     pub epoch: Option<u64>,
     pub has_batches: bool,
+    /// Whether its manifest says how every stream was closed, so that no other can know of further reads.
+    pub has_all_closings: bool,
 }
 
 /// What becomes of one task.
@@ -123,6 +132,8 @@ pub struct PeerList {
     /// The number in the name of the job's folder.
     pub id: u64,
     pub is_resumed: bool,
+    /// The [`LastTeam::step`] of this step's teams.
+    pub step: u64,
     /// See [`Current::home`]. It is given if there is an earlier job.
     pub home: Option<String>,
     /// Why the job cannot start, and the remedy.
@@ -140,7 +151,7 @@ impl Registration {
     pub fn file_name(&self, task: usize) -> String {
         let claim = self.claim.map(|it| {
             let epoch = it.epoch.map(|it| it.to_string()).unwrap_or_default();
-            format!("{:x}-{}-{}-{epoch}-{}", it.job, it.node, it.folder, it.has_batches)
+            format!("{:x}-{}-{}-{epoch}-{}-{}", it.job, it.node, it.folder, it.has_batches, it.has_all_closings)
         });
         format!("{task}@{}@{}@{}", self.address, self.disk, claim.unwrap_or_default())
     }
@@ -148,10 +159,12 @@ impl Registration {
     pub fn from_file_name(name: &str) -> Option<(usize, Self)> {
         let [task, address, disk, claim] = Vec::from_iter(name.split('@'))[..] else { return None };
         let claim = || {
-            let [job, node, folder, epoch, has_batches] = Vec::from_iter(claim.split('-'))[..] else { return None };
-            let (job, epoch, has_batches) =
-                (u64::from_str_radix(job, 16).ok()?, epoch.parse().ok(), has_batches == "true");
-            Some(Claim { job, node: node.parse().ok()?, folder: folder.parse().ok()?, epoch, has_batches })
+            let [job, node, folder, epoch, batches, closings] = Vec::from_iter(claim.split('-'))[..] else {
+                return None;
+            };
+            let (job, node, folder) = (u64::from_str_radix(job, 16).ok()?, node.parse().ok()?, folder.parse().ok()?);
+            let [has_batches, has_all_closings] = [batches, closings].map(|it| it == "true");
+            Some(Claim { job, node, folder, epoch: epoch.parse().ok(), has_batches, has_all_closings })
         };
         let (address, disk) = (address.to_owned(), disk.to_owned());
         Some((task.parse().ok()?, Self { address, disk, claim: claim(), findings: Findings::default() }))
@@ -199,6 +212,7 @@ impl PeerList {
             tasks: places,
             id,
             is_resumed: resumed.is_some(),
+            step: resumed.map_or(0, |it| it.last_team.step) + 1,
             home,
             refusal,
             loss,
@@ -284,7 +298,7 @@ fn stranded_reads(
 ///
 /// Any one folder will do if the files are the same, or the job may have published. Otherwise a job that has lost more than one
 /// starts afresh. Reads that cannot be read again are given up only if all tasks are here, on every host that may have had them,
-/// and none has them.
+/// and none has them. A stream that is open goes on only from a folder of the last team.
 fn goes_on(
     all: &BTreeMap<usize, Registration>,
     claims: &[(usize, Claim)],
@@ -302,6 +316,12 @@ fn goes_on(
     let here = BTreeSet::from_iter(all.values().map(|it| &it.disk));
     let absent =
         Vec::from_iter(current.disks.iter().filter(|disk| !here.contains(disk)).map(|disk| host_of_disk(disk)));
+    let last = &current.last_team.disks;
+    // A folder gets another number if its record is lost.
+    let is_up_to_date = |(task, it): &(usize, Claim)| {
+        let was_in_last_team = last.iter().any(|(&folder, disk)| folder == it.folder || *disk == all[task].disk);
+        it.has_all_closings || it.epoch.is_some() && was_in_last_team
+    };
     let trouble = "the job may have saved reads that cannot be read again";
     match has_manifest {
         false if !absent.is_empty() => Err(format!(
@@ -316,7 +336,11 @@ fn goes_on(
         }
         // Without a manifest, only the record in a folder can say that a file which is gone has been saved.
         false => Ok(are_files_gone(all) && !claims.is_empty()),
-        true => Ok(true),
+        true if last.is_empty() || claims.iter().any(is_up_to_date) => Ok(true),
+        true => Err(format!(
+            "{trouble}, and these tasks have only older folders; resume it on {} with the --state-dir or TMPDIR that it had",
+            Vec::from_iter(BTreeSet::from_iter(last.values().map(|disk| host_of_disk(disk)))).join(",")
+        )),
     }
 }
 
@@ -351,13 +375,20 @@ mod tests {
             has_begun_it: true,
             new_id: 8,
         };
-        (Current { id: 7, has_streams, disks, home: String::new() }, needs)
+        (Current { id: 7, has_streams, disks, last_team: LastTeam::default(), home: String::new() }, needs)
     }
 
     /// The list of tasks on these hosts, each of which may claim the folder `(node, id)` of a job on hosts 0 to 3.
     fn list(hosts: &[(usize, Option<(usize, u64)>)], has_streams: bool) -> PeerList {
         let register = |&(host, claim): &(usize, Option<_>)| {
-            let claim = claim.map(|(node, folder)| Claim { job: 7, node, folder, epoch: Some(1), has_batches: true });
+            let claim = claim.map(|(node, folder)| Claim {
+                job: 7,
+                node,
+                folder,
+                epoch: Some(1),
+                has_batches: true,
+                has_all_closings: false,
+            });
             Registration { address: format!("{host}:1"), disk: host.to_string(), claim, findings: Findings::default() }
         };
         let names = hosts.iter().map(register).enumerate().map(|(task, it)| it.file_name(task));

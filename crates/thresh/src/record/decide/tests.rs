@@ -116,6 +116,7 @@ impl Case {
             manifests,
             has_batches: true,
             disks: None,
+            last_team: Default::default(),
             is_at_home: false,
         });
     }

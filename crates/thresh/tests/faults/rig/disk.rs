@@ -78,6 +78,10 @@ impl Disk for Unreliable {
     fn begin_anew(&self, other_job: u64) -> io::Result<bool> {
         self.0.begin_anew(other_job)
     }
+
+    fn note_team(&self, epoch: u64) {
+        self.0.note_team(epoch);
+    }
 }
 
 impl File for UnreliableFile {

@@ -129,6 +129,18 @@ fn the_backups_make_good_an_out_that_is_rolled_back_or_damaged() {
 }
 
 #[test]
+fn a_stream_stays_closed_though_out_is_rolled_back() {
+    let sandbox = sandbox();
+    close_early(&sandbox, (0, [1, 2, 3]), || sandbox.copy_synced("out", "nightly"));
+    sandbox.copy_synced("nightly", "out");
+    let tasks = start(&sandbox, (1, [2, 3, 4]), 99, STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(tasks), [0; 3]);
+    sandbox.assert_same("out", "expected", "with the backups");
+}
+
+#[test]
 fn a_host_that_has_run_two_nodes_in_turn_has_one_backup() {
     let sandbox = sandbox();
     let first = start(&sandbox, (0, [1, 2, 3]), 99, STREAMS);

@@ -153,6 +153,27 @@ fn a_host_and_the_one_that_stood_in_for_it_both_bring_their_reads() {
 }
 
 #[test]
+fn hosts_that_a_job_has_left_behind_do_not_resume_it_by_themselves() {
+    let sandbox = sandbox();
+    drop(start_streams(&sandbox, 0, &[1, 2]));
+    interrupt(&sandbox, 1, &[2, 3], "0.fq");
+    assert_refused(&sandbox, 2, &[1, 4], "", "only older folders; resume it on n2,n3 ");
+    assert_resumes(&sandbox, 3, &[1, 3]);
+}
+
+#[test]
+fn nor_does_a_host_that_was_lost_within_the_last_step() {
+    let sandbox = sandbox();
+    let mut tasks = start_streams(&sandbox, 0, &[1, 2, 3]);
+    sandbox.run("submit -o out --stream late --no-close 1.fq");
+    drop(tasks.pop());
+    sandbox.run("submit -o out --stream early 0.fq");
+    drop(tasks);
+    assert_refused(&sandbox, 1, &[3, 4, 5], "", "only older folders; resume it on n1,n2 ");
+    assert_resumes(&sandbox, 2, &[2, 3, 4]);
+}
+
+#[test]
 fn a_mistaken_command_costs_a_job_of_srun_no_acknowledged_reads() {
     let sandbox = sandbox();
     interrupt(&sandbox, 0, &[1, 2, 3], "0.fq");
