@@ -48,11 +48,11 @@ def plan(panel: Panel, sample: str, log: Path) -> None:
         files.write(path, done.stdout)
 
 
-def run_thresh(job: Job, arguments: list[str], log: Path) -> str:
+def run_thresh(panel: Panel, job: Job, arguments: list[str], log: Path) -> str:
     """Gives the reason if thresh refuses the job. That does not fail the rule, or else Snakemake would make no matrix or report."""
     earlier = tuple(compressed(job.folder).values())
     try:
-        origin = Origin(digest(job.options), digest(job.inputs), [stamps.take(it) for it in job.reads], earlier)
+        origin = Origin(digest(job.options), digest(job.inputs), [stamps.take(it, panel.seen) for it in job.reads], earlier)
     except OSError as error:
         # thresh would go on with what an interrupted job has saved, which may be of reads that were replaced.
         return f"cannot read {error.filename}: {error.strerror}; restore it, or mend the sheet"
@@ -77,7 +77,7 @@ def process(panel: Panel, job: Job, limits: list[str], log: Path) -> None:
     if scratch := panel.settings["scratch"]:
         # Another panel may have the same scratch folder, and a sample of the same name.
         arguments += ["--state-dir", f"{scratch}/thresh-{digest([os.getcwd()])}-{job.rule}-{job.sample}"]
-    reason = run_thresh(job, arguments, log)
+    reason = run_thresh(panel, job, arguments, log)
     if not reason:
         files.remove(job.folder / REFUSED)
     # Reads that are gone say nothing against the sample's table.
@@ -103,7 +103,7 @@ def merge(panel: Panel, limits: list[str], log: Path) -> None:
     columns, sheet = panel.columns(), Path(panel.run, "tables.tsv")
     job = panel.merge(columns)
     files.write(sheet, "sample\ttable\n" + "".join(f"{it}\ttables/{it}\n" for it in columns))
-    reason = run_thresh(job, ["matrix", *limits, "--samples", str(sheet)], log) if panel.is_due(job) else ""
+    reason = run_thresh(panel, job, ["matrix", *limits, "--samples", str(sheet)], log) if panel.is_due(job) else ""
     if not reason:
         files.remove(WITHDRAWN)
     files.write(panel.outcome(job), reason)

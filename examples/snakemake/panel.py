@@ -41,6 +41,8 @@ class Panel:
     run: str
     # The rules that the user wants to be run again.
     forced: list[str] = field(default_factory=list)
+    # A job may run on another host than Snakemake.
+    is_in_job: bool = False
 
     @cached_property
     def seen(self) -> dict[str, stamps.Stamp]:
@@ -89,7 +91,8 @@ class Panel:
         known = (digest(job.inputs), digest(job.reference + job.inputs))
         if not origin or origin.inputs not in known or len(origin.stamps) != len(job.reads):
             return None
-        return origin.options if stamps.are_unchanged(dict(zip(job.reads, origin.stamps, strict=True)), self.seen) else None
+        began = dict(zip(job.reads, origin.stamps, strict=True))
+        return origin.options if stamps.are_unchanged(began, self.seen, self.seen if self.is_in_job else {}) else None
 
     def is_done(self, job: Job) -> bool:
         return self.options_of_result(job) == digest(job.options)

@@ -36,7 +36,8 @@ def begin(panel: Panel, rules: set[str]) -> None:
 def load(run: str) -> Panel:
     """Gives a job the panel with which its run began, whatever has become of the sheet."""
     fields = json.loads(Path(run, "panel.json").read_text())
-    return Panel(**fields | {"samples": {name: Sample(**it) for name, it in fields["samples"].items()}})
+    samples = {name: Sample(**it) for name, it in fields["samples"].items()}
+    return Panel(**fields | {"samples": samples, "is_in_job": True})
 
 
 def note_reads(panel: Panel) -> None:

@@ -37,27 +37,27 @@ def digest(words: Iterable[str]) -> str:
     return hashlib.sha256(os.fsencode(" ".join(words))).hexdigest()[:16]
 
 
-def take(file: str) -> Stamp:
+def take(file: str, of_main_host: dict[str, Stamp]) -> Stamp:
     status, ends = os.stat(file), hashlib.sha256()
     if stat.S_ISREG(status.st_mode):
         with open(file, "rb") as opened:
             for offset in (0, max(0, status.st_size - END_BYTES)):
                 ends.update(os.pread(opened.fileno(), END_BYTES, offset))
-    return Stamp(*_version(status), ends.hexdigest()[:16], digest(map(os.readlink, links(file))), time.time())
+    return Stamp(*_version(status, of_main_host.get(file)), ends.hexdigest()[:16], digest(map(os.readlink, links(file))), time.time())
 
 
 def links(file: str) -> list[Path]:
     return [it for it in (Path(file), *Path(file).parents) if it.is_symlink()]
 
 
-def are_unchanged(began: dict[str, Stamp], seen: dict[str, Stamp]) -> bool:
+def are_unchanged(began: dict[str, Stamp], seen: dict[str, Stamp], of_main_host: dict[str, Stamp]) -> bool:
     try:
         here = {file: stamp for file, stamp in began.items() if not _is_archived(file, stamp, seen.get(file, stamp))}
-        others = {file: stamp for file, stamp in here.items() if _version(os.stat(file)) != stamp[:3]}
+        others = {file: stamp for file, stamp in here.items() if _version(os.stat(file), of_main_host.get(file)) != stamp[:3]}
         if len(here) == len(began):
             return not others
         # The job cannot be run again, so a file that has been fetched back passes by its ends and its time.
-        copies = [(take(file), stamp) for file, stamp in others.items()]
+        copies = [(take(file, of_main_host), stamp) for file, stamp in others.items()]
         return all(copy.has_content_of(stamp) and copy.modified == stamp.modified for copy, stamp in copies)
     except OSError:
         return False
@@ -73,12 +73,18 @@ def note(reads: Iterable[str]) -> None:
     for file in reads:
         with suppress(OSError):
             is_known = file in seen and seen[file][:3] == _version(os.stat(file))
-            seen[file] = seen[file]._replace(taken=time.time()) if is_known else take(file)
+            seen[file] = seen[file]._replace(taken=time.time()) if is_known else take(file, {})
     files.write(LAST_SEEN, json.dumps(seen))
 
 
-def _version(status: os.stat_result) -> tuple[int, int, int]:
-    """The time of the last change is left out, or else a `chmod` would have the whole panel done again."""
+def _version(status: os.stat_result, of_main_host: Stamp | None = None) -> tuple[int, int, int]:
+    """The time of the last change is left out, or else a `chmod` would have the whole panel done again.
+
+    Each host's mount of FUSE has inodes of its own, and may drop the fractions of a second. So a job goes by what Snakemake's host
+    saw as the run began, as far as that fits. That host looks again as the run ends.
+    """
+    if of_main_host and (of_main_host.size, of_main_host.modified // 10**9) == (status.st_size, status.st_mtime_ns // 10**9):
+        return of_main_host[:3]
     return status.st_size, status.st_mtime_ns, status.st_ino
 
 

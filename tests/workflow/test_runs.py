@@ -6,6 +6,16 @@ import unittest
 
 from sandbox import SNAKEMAKE, Sandbox
 
+# Python runs this as it starts. It shows a job other inodes, as its host's own mount of FUSE would.
+OTHER_INODES = """
+import os, sys
+def stat(*args, real=os.stat, **more):
+    fields, named = real(*args, **more).__reduce__()[1]
+    return os.stat_result((fields[0], fields[1] + 1, *fields[2:]), named)
+if sys.orig_argv[1].endswith("job.py"):
+    os.stat = stat
+"""
+
 
 class Runs(unittest.TestCase):
     def panel(self, *names):
@@ -52,6 +62,16 @@ class Runs(unittest.TestCase):
         box.simulate("a", 9)
         box.shell("mv reads/* archive")
         self.expect("-- tables", 1)
+
+    def test_the_hosts_of_the_jobs_may_number_the_files_otherwise(self):
+        box = self.panel("a", "b")
+        (box.root / "bin/sitecustomize.py").write_text(OTHER_INODES)
+        box.environment["PYTHONPATH"] = str(box.root / "bin")
+        self.expect("-- matrix", 0, "tables/a tables/b matrix")
+        self.expect("-- matrix", 0, "")
+        box.shell("cp -p reads/a_1.fq copy; mv copy reads/a_1.fq")
+        self.expect("-- matrix", 0, "tables/a")
+        self.assertEqual(box.columns(), ["a", "b"])
 
     def test_a_refused_sample_is_tried_again_though_another_job_was_killed(self):
         box = self.panel("a", "b")
