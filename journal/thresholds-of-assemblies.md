@@ -58,3 +58,16 @@ A tester then showed an assembly with islands of 20 kb of genes below the line o
 It is still a guess for contigs that are nearly all young repeats, and for noisy reads of which over half are of something thin. Eight copies of a genome that differ by a tenth are, letter for letter, what 8x of reads with 5% errors are.
 All figures are from simulated reads. `run.json` gives each threshold.
 The user overrules it by merging those samples as a group with `--min-count`, so no new option was needed.
+
+## Fixed copies
+
+That rule had grown to nine conditions, and took [very short contigs for reads](bugs/fragmented-assembly-passes-for-reads.md). The present one asks the spectrum nothing.
+An assembly has its genes a fixed, small number of times, whereas the depth of reads is great or varies by chance. So it is enough to tally the windows by their greatest count.
+
+| Version | What it got wrong |
+|---|---|
+| One depth has a third of the windows up to 16 | 6 of 150 assemblies, all repetitive polyploids. It is now compared with the windows that are at most 2 deeper |
+| Contaminants are sought among all windows up to a depth of 8 | Deep reads, since one thin stretch of their genome passed for a gene beside a repeat. Only depths of 1 and 2 are asked now |
+| A 50th of the windows at a depth of 1 or 2 is enough | Very noisy reads, by their thinnest stretches. Those windows must now be an eighth of all up to a depth of 8 |
+
+The format would be a surer sign, but a batch does not record it, and reads come as FASTA too.

@@ -143,18 +143,18 @@ not in this repository, since the tests have taken their place.
 - [Errors of a deep and noisy molecule could still make short contigs](errors-of-a-deep-molecule-still-make-short-contigs.md)
 - [The errors of contaminated long reads counted as present](errors-of-contaminated-long-reads-now-count-as-present.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
-- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-calls-a-subgenome-falsely-duplicated.md)
-- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-completeness-counts-errors-as-genome.md)
+- [`evaluate` called a third of a true polyploid falsely duplicated](evaluate-calls-a-subgenome-falsely-duplicated.md)
+- [`evaluate` called the true genome 20% complete if the reads were deep or noisy](evaluate-completeness-counts-errors-as-genome.md)
 - [`evaluate` counted adapter dimers towards the size](evaluate-counts-adapter-dimers-towards-the-size.md)
-- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
+- [`evaluate` counted a deep molecule's errors as missing genome if they were as frequent as its k-mers](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
 - [`evaluate` counted the assembly among its own reads](evaluate-counts-the-assembly-among-its-own-reads.md)
 - [`evaluate` counted the true copy of a triplication as false](evaluate-counts-the-true-copy-of-a-triplication-as-false.md)
 - [`evaluate` exceeded `--memory` by the window of an assembly in `zstd --long`](evaluate-exceeds-memory-with-a-long-zstd-window.md)
 - [`evaluate` did not flag an unpurged diploid, and had no way to settle its doubt](evaluate-has-no-way-to-settle-the-ploidy.md)
-- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-hid-the-missing-variants-of-a-young-repeat.md)
-- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.* (open in part)](evaluate-ignored-the-size-of-a-thin-nucleus.md)
+- [`evaluate` took the true variants of a young repeat for errors, and no longer counted them as missing](evaluate-hid-the-missing-variants-of-a-young-repeat.md)
+- [`evaluate` called an assembly complete that lacked a thin nucleus, even if the size was given](evaluate-ignored-the-size-of-a-thin-nucleus.md)
 - [`evaluate --force` into a used OUT judged by the last sample's kept reads](evaluate-into-a-used-out-takes-the-last-samples-reads.md)
-- [*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-lowered-its-threshold-to-a-trace.md)
+- [`evaluate` lowered its threshold to a trace of other DNA or into uneven errors, and lost a true warning](evaluate-lowered-its-threshold-to-a-trace.md)
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
 - [`evaluate` overlooked a lost or doubled subgenome](evaluate-overlooks-a-lost-or-doubled-subgenome.md)
 - [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
@@ -196,6 +196,7 @@ not in this repository, since the tests have taken their place.
 - [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
 - [A job of `--peers` with `--force` and a stream waited for a new client if it was killed just after its success](forced-stream-job-that-was-killed-after-publishing-waits.md)
 - [A forged result passed the check where all can write](forged-result-passes-where-all-can-write.md)
+- [A very fragmented assembly passed for reads](fragmented-assembly-passes-for-reads.md)
 - [A frozen task keeps a job with a stream from resuming](frozen-task-keeps-a-stream-job-from-resuming.md)
 - [With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted (open in part)](full-disk-and-old-disk-lose-acknowledged-reads.md)
 - [A node with a full disk deleted the acknowledged batches of the job that it had before](full-disk-costs-another-job-its-batches.md)
@@ -701,6 +702,7 @@ not in this repository, since the tests have taken their place.
 - [A dry run hid long reads that had been replaced](workflow-keeps-the-assembly-of-long-reads-replaced-while-it-ran.md)
 - [The workflow kept what an orphaned job had made of replaced reads](workflow-keeps-the-table-that-an-orphaned-job-made-of-replaced-reads.md)
 - [The workflow merged a sample that thresh had refused](workflow-merges-a-sample-that-thresh-has-refused.md)
+- [The workflow never succeeded if the hosts numbered the reads differently](workflow-never-succeeds-if-hosts-number-the-reads-differently.md)
 - [The workflow read an ASCII sheet as Shift JIS](workflow-reads-an-ascii-sheet-as-shift-jis.md)
 - [The workflow succeeded without looking at its results](workflow-succeeds-without-looking-at-its-results.md)
 - [A broken link to new reads passed for archived reads](workflow-takes-a-broken-link-to-new-reads-for-archived-reads.md)

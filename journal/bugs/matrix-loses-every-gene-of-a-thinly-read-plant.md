@@ -6,13 +6,17 @@
 
 **Cause.** Up to about 5x a genome has no valley of its own. The peak was that of the repeats.
 
-**Fix.** If over twice as many repeated k-mers lie below the threshold as above it, `count` looks at 1,000 reads. Errors lie in reads that also have solid k-mers, and thin sequence does not.
-If the thin sequence alone has over twice the solid k-mers, the threshold is 2, with the warning `low-coverage`. The spectrum alone would not do, since the errors of reads at 600x outnumber their genome too.
+**Fix.** `count` looks at 1,000 reads. Errors lie in reads that also have a solid k-mer, or a variant of one, and thin sequence does not.
+If the thin sequence has over a sixth as many repeated k-mers as are solid, the threshold is 2, with the warning `low-coverage`. The spectrum alone would not do, since the errors of reads at 600x outnumber their genome too.
 
-**Test.** `the_repeats_of_a_thinly_read_genome_do_not_set_its_threshold`.
+The line was first at twice the solid k-mers, and a tester, a model, showed that 2 Mb at 0.5x beside a plastid still lost its genes. These are the ratios in simulated samples:
 
-**Cost.** Such samples, and very deep ones, take one more pass over the reads and one over the k-mers.
-A deep genome beside far more thin contaminant looks just like a plastid beside a thin plant, and gets the threshold 2 and the warning too.
+| Samples whose peak gave a threshold over 2 | Thin k-mers for each solid one |
+|---|---|
+| 38 genomes of 2 Mb at 0.2 to 5x, with up to 90% repeats, most beside a plastid | Over a sixth in 32, and over 2 in 17. The other six have next to no gene twice, or lie just under the line |
+| Genomes at 20 to 100x with 1 or 3% contaminants | Up to 0.12 |
 
-**What is left.** An independent tester of the fixes, a model, showed that genes are still lost, with no warning, if they have under twice the solid k-mers: 2 Mb at 0.5x beside a plastid, or 86% repeats of 50 families at 3x.
-The first is also what a small deep genome with a thin contaminant looks like. A lower line has not been tried. [A script](../../tests/known/panels/thin-nucleus-beside-a-deep-plastid-is-absent.sh) is expected to fail.
+**Test.** `the_repeats_of_a_thinly_read_genome_do_not_set_its_threshold`, `a_deep_plastid_does_not_set_the_threshold_of_a_thin_nucleus` and `an_error_that_spoils_a_whole_read_is_no_thin_sequence`.
+
+**Cost.** Samples with that many k-mers below the threshold take one more pass over the reads and one over the k-mers.
+A deep genome beside a large thin contaminant looks just like a plastid beside a thin plant. It gets the threshold 2 and the warning too, so its column has the contaminant and the errors that recur.

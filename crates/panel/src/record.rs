@@ -36,19 +36,26 @@ struct KmersOfReads {
 
 impl Record {
     /// That of `thresh count`.
-    pub fn of_table(Counted { description, spectrum, is_thin, has_copies, .. }: &Counted, job: Job) -> Self {
+    pub fn of_table(
+        Counted { description, spectrum, may_be_reads, is_thin, has_copies, .. }: &Counted,
+        job: Job,
+    ) -> Self {
         let Contents::Table { max_count, .. } = description.contents else { unreachable!("it was counted") };
         let reads = KmersOfReads {
             kmers_total: spectrum.occurrences(),
             kmers_distinct: spectrum.at_least(1),
             kmers_capped: spectrum.at_least(u64::from(max_count) + 1),
         };
-        let sentence = "the spectrum has no peak, so the coverage is low and the table lacks much of the genome; add \
-                        reads, or to count an assembly give --min-count 1";
+        let sentence = "much of the sequence has no peak in the spectrum, so the coverage is low and a matrix will lack much \
+                        of the genome; add reads, or for an assembly give --min-count 1 to count and to matrix. If the \
+                        thin sequence is a contaminant's, a higher --min-count leaves it out";
+        let of_doubt = "the input may be a fragmented assembly or contaminated reads, so all of its k-mers will be present \
+                        in a matrix; if it has reads, count them without --min-count 1";
         let of_copies = "many reads seem to have been given more than once, so their counts are too high; leave out copies \
                          of files, such as raw ones beside trimmed ones";
         let found = [
             is_thin.then(|| Code::LowCoverage.saying(sentence)),
+            may_be_reads.then(|| Code::UnsuitableMinCount.saying(of_doubt)),
             has_copies.then(|| Code::RepeatedReads.saying(of_copies)),
         ];
         let (warnings, warning_codes) = listed(found.into_iter().flatten());

@@ -21,7 +21,7 @@ pub(super) fn times_given(context: &Context, spectrum: &Spectrum, k: usize) -> R
             && u128::from(count) * at * at > 2 * u128::from(count + 1) * before * after
     };
     Ok(match (2..=MOST_TIMES).find(is_spike) {
-        Some(times) if Survey::of(context, k - 1)?.has_many_equal() => times,
+        Some(times) if Survey::of(context, k)?.has_many_equal() => times,
         _ => 1,
     })
 }

@@ -13,6 +13,7 @@ use thresh_dna::{Spectrum, with_width};
 use thresh_exchange::Result;
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules, SpectrumPeak};
 
+use self::singletons::Singletons;
 use self::sort::{Solids, sort};
 use crate::description::{Contents, Description, FORMAT};
 use crate::layout::{INDEX_MARK, Layout, RECORDS_MARK};
@@ -26,7 +27,9 @@ pub struct Counted {
     pub description: Description,
     /// That of all k-mers, with their counts as they are in the reads.
     pub spectrum: Spectrum,
-    /// Whether the threshold has left out much of the genome.
+    /// Whether it is taken for an assembly only because that loses no k-mer.
+    pub may_be_reads: bool,
+    /// Whether the threshold leaves out much of the genome.
     pub is_thin: bool,
     /// Whether many reads were given more than once.
     pub has_copies: bool,
@@ -41,14 +44,15 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     let (team, k) = (context.team, context.options.ks[0]);
     context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
     let (spectrum, lists) = thresh_assembly::count_for_saving(context, tables, k)?;
-    let are_singletons_true = singletons::are_true(context, &spectrum, &lists, k)?;
+    let singletons = Singletons::of(context, &lists, k)?;
+    let are_singletons_true = singletons == Singletons::True;
     let times = if are_singletons_true { 1 } else { copies::times_given(context, &spectrum, k)? };
     let (once, with_copies) = (copies::given_once(&spectrum, times), |least: u64| times * (least - 1) + 1);
     let by_peak = with_copies(Rules::new(&Options::DEFAULT, k, &once).min_count);
     let lacks_peak = SpectrumPeak::of(&once).is_none()
-        || thin::would_lose_the_genome(with_copies(LEAST_MIN_COUNT)..by_peak, context, &spectrum, &lists, k)?;
+        || thin::would_lose_sequence(with_copies(LEAST_MIN_COUNT)..by_peak, context, &spectrum, &lists, k)?;
     let auto_min_count = match context.options.min_count {
-        Some(1) if are_singletons_true => 1,
+        Some(1) if singletons != Singletons::Errors => 1,
         _ if lacks_peak => with_copies(LEAST_MIN_COUNT),
         _ => by_peak,
     };
@@ -72,7 +76,8 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     let contents = Contents::Table { min_count, max_count, auto_min_count };
     Ok(Ok(Counted {
         description: Description { format: FORMAT, k, kmers, checksum: totals.checksum, contents },
-        is_thin: min_count > 1 && (are_singletons_true || lacks_peak),
+        may_be_reads: auto_min_count == 1 && singletons == Singletons::Doubtful,
+        is_thin: min_count.max(auto_min_count) > 1 && (are_singletons_true || lacks_peak),
         has_copies: times > 1,
         spectrum,
         index: Pieces::of_file(team, INDEX_MARK, index, &layout.index_tail(kmers, min_count, max_count))?,

@@ -10,33 +10,51 @@ use thresh_dna::{Kmer, LETTERS, mix, with_width};
 use thresh_exchange::{Result, Team};
 use thresh_reads::Batch;
 
-pub(super) const WINDOW_BASES: usize = 512;
+const WINDOW_BASES: usize = 512;
 /// No run of a sequencer has half of its bases in reads of this length.
 const SCAFFOLD_BASES: usize = 250_000;
-/// A shorter contig often has no repeat at all.
-const SHORT_BASES: usize = 4500;
 const WORD_BASES: usize = 32;
 const MOST_WINDOWS: usize = 1000;
 /// So many bits can number the windows and their companions.
 const NUMBER_BITS: u32 = (2 * MOST_WINDOWS).ilog2() + 1;
+/// So many leading bits of a hash rule out most of the k-mers that no window has.
+const FILTER_BITS: u32 = 22;
 /// The unit of [`Counts::distinct`].
 pub(super) const ONE_KMER: u64 = 1 << 16;
 
+/// An N stands as some base.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Window {
+pub(super) struct Window {
     hash: u64,
-    /// Its own, and then those of a *companion* from elsewhere in its sequence, if that is longer. An N stands as some base.
     letters: Vec<u8>,
-    /// The companion is then made of both ends of the sequence.
-    is_of_short_sequence: bool,
+    ends: Vec<Vec<u8>>,
 }
+
+impl Window {
+    /// Both ends of its sequence, unless that is hardly longer than the window.
+    pub fn ends(&self, _k: usize) -> Vec<Vec<u8>> {
+        self.ends.clone()
+    }
+
+    /// The k-mers that differ in one base from a few of its own, which lie evenly apart from the first to the last.
+    pub fn variants(&self, k: usize) -> Vec<Vec<u8>> {
+        let (steps, mut variants) = ((WINDOW_BASES / (3 * k)).max(2) - 1, Vec::new());
+        for step in 0..=steps {
+            let kmer = &self.letters[step * (self.letters.len() - k) / steps..][..k];
+            let with = |at: usize| LETTERS.map(|letter| [&kmer[..at], &[letter], &kmer[at + 1..]].concat());
+            variants.extend((0..k).flat_map(with).filter(|it| it != kmer));
+        }
+        variants
+    }
+}
+
+/// Gives the sequences that are looked up together with a window, for some k.
+pub(super) type Companion = fn(&Window, usize) -> Vec<Vec<u8>>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Survey {
     pub scaffold_bases: u64,
-    /// Those of the sequences that were looked at.
-    pub bases: u64,
-    /// Those of the ones that end in low qualities.
+    /// Those of the sequences that end in low qualities.
     pub fading_bases: u64,
     /// Those with the least hashes, which are the same however the reads are spread, and how often the input has each.
     windows: BTreeMap<Window, u64>,
@@ -64,46 +82,47 @@ impl Counts {
 pub(super) struct CountedWindow {
     pub own: Counts,
     pub companion: Counts,
-    pub is_of_short_sequence: bool,
+    pub has_ends: bool,
     pub kmers: u64,
     pub times: u64,
 }
 
 impl Survey {
-    /// Looks at the sequences that are longer than this. The whole team must call it.
-    pub fn of(context: &Context, bases: usize) -> Result<Self> {
+    /// The whole team must call this.
+    pub fn of(context: &Context, k: usize) -> Result<Self> {
         let look = |survey: &mut Self, _, batch: &Batch| {
-            survey.add(batch, bases.max(WORD_BASES));
+            survey.add(batch, k.max(WORD_BASES));
             Ok(())
         };
         let own = context.scan_reads(|_| true, Self::default, look)?.into_iter().fold(Self::default(), Self::plus);
         context.team.all_reduce(own, Self::plus)
     }
 
-    fn add(&mut self, batch: &Batch, longer_than: usize) {
-        for read in batch.packed_reads().filter(|read| read.len() > longer_than) {
-            let (length, is_of_short_sequence) = (read.len(), read.len() <= SHORT_BASES);
+    fn add(&mut self, batch: &Batch, least_bases: usize) {
+        let mut greatest_hash = self.greatest_hash();
+        for read in batch.packed_reads().filter(|read| read.len() >= least_bases) {
+            let length = read.len();
             self.scaffold_bases += if length > SCAFFOLD_BASES { length as u64 } else { 0 };
-            self.bases += length as u64;
             self.fading_bases += if read.low_quality_tail() > 0 { length as u64 } else { 0 };
-            let starts = length.saturating_sub(WINDOW_BASES);
-            for start in (0..starts.max(1)).step_by(WINDOW_BASES) {
-                let end = length.min(start + WINDOW_BASES);
-                let hash = mix(mix(mix(read.word(start)) ^ read.word(end - WORD_BASES)) ^ (start + length) as u64);
-                if self.windows.len() < MOST_WINDOWS
-                    || self.windows.keys().next_back().is_some_and(|it| hash <= it.hash)
-                {
-                    let halves = match (start + starts / 2).checked_rem(starts) {
-                        Some(_) if is_of_short_sequence => vec![0, length - WINDOW_BASES / 2],
-                        Some(opposite) => vec![opposite, opposite + WINDOW_BASES / 2],
-                        None => Vec::new(),
-                    };
-                    let places = (start..end).chain(halves.into_iter().flat_map(|it| it..it + WINDOW_BASES / 2));
-                    let letters = places.map(|at| LETTERS[usize::from(read.base(at))]).collect();
-                    self.offer(Window { hash, letters, is_of_short_sequence }, 1);
+            let spell =
+                |start, bases| Vec::from_iter((start..start + bases).map(|at| LETTERS[usize::from(read.base(at))]));
+            let bases = length.min(WINDOW_BASES);
+            for start in (0..=length - bases).step_by(WINDOW_BASES) {
+                let words = mix(mix(read.word(start)) ^ read.word(start + bases - WORD_BASES));
+                let hash = mix(words ^ (start + length) as u64);
+                if hash <= greatest_hash {
+                    let ends = [0, length - bases / 2].into_iter().filter(|_| 2 * length >= 3 * WINDOW_BASES);
+                    let ends = ends.map(|start| spell(start, bases / 2)).collect();
+                    self.offer(Window { hash, letters: spell(start, bases), ends }, 1);
+                    greatest_hash = self.greatest_hash();
                 }
             }
         }
+    }
+
+    /// No window with a greater hash can be among those that are drawn.
+    fn greatest_hash(&self) -> u64 {
+        self.windows.keys().next_back().filter(|_| self.windows.len() == MOST_WINDOWS).map_or(u64::MAX, |it| it.hash)
     }
 
     /// Whether the input has an eighth of its windows more than once.
@@ -120,20 +139,26 @@ impl Survey {
 
     fn plus(mut self, more: Self) -> Self {
         self.scaffold_bases += more.scaffold_bases;
-        self.bases += more.bases;
         self.fading_bases += more.fading_bases;
         more.windows.into_iter().for_each(|(window, times)| self.offer(window, times));
         self
     }
 
     /// The whole team must call this, each node with its own k-mers. Those below the `least` count are taken for absent.
-    pub fn count(&self, team: &Team, lists: &[Arc<KmerList>], k: usize, least: u64) -> Result<Vec<CountedWindow>> {
-        let counts = with_width!(k, W => self.look_up::<W>(team, lists, k, least))?;
+    pub fn count(
+        &self,
+        team: &Team,
+        lists: &[Arc<KmerList>],
+        k: usize,
+        least: u64,
+        companion: Companion,
+    ) -> Result<Vec<CountedWindow>> {
+        let counts = with_width!(k, W => self.look_up::<W>(team, lists, k, least, companion))?;
         let counted = |((window, &times), counts): ((&Window, &u64), &[Counts])| CountedWindow {
             own: counts[0],
             companion: counts[1],
-            is_of_short_sequence: window.is_of_short_sequence,
-            kmers: (window.letters.len().min(WINDOW_BASES) + 1 - k) as u64,
+            has_ends: !window.ends.is_empty(),
+            kmers: (window.letters.len() + 1 - k) as u64,
             times,
         };
         Ok(self.windows.iter().zip(counts.chunks(2)).map(counted).collect())
@@ -146,22 +171,27 @@ impl Survey {
         lists: &[Arc<KmerList>],
         k: usize,
         least: u64,
+        companion: Companion,
     ) -> Result<Vec<Counts>> {
+        let sequences = || self.windows.keys().flat_map(|window| [vec![window.letters.clone()], companion(window, k)]);
+        let (most, filter_words) =
+            (sequences().flatten().map(|it| it.len() + 1 - k).sum::<usize>(), (1 << FILTER_BITS) / 64);
+        let _room = team.pool().reserve((most + filter_words) * size_of::<u64>())?;
         // Each has the hash of a k-mer above the number of its window.
-        let most: usize = self.windows.keys().map(|it| it.letters.len()).sum();
-        let (_room, mut asked) = (team.pool().reserve(most * size_of::<u64>())?, Vec::with_capacity(most));
+        let mut asked = Vec::with_capacity(most);
         let key = |kmer: Kmer<W>| kmer.digest() << NUMBER_BITS;
-        for (pair, window) in (0_u64..).zip(self.windows.keys()) {
-            for (number, letters) in (2 * pair..).zip(window.letters.chunks(WINDOW_BASES)) {
-                let kmers = letters.windows(k).filter_map(Kmer::<W>::from_letters);
-                asked.extend(kmers.map(|it| key(it.canonical(k)) + number));
-            }
+        for (number, sequences) in (0_u64..).zip(sequences()) {
+            let kmers = sequences.iter().flat_map(|letters| letters.windows(k)).filter_map(Kmer::<W>::from_letters);
+            asked.extend(kmers.map(|it| key(it.canonical(k)) + number));
         }
         asked.sort_unstable();
+        let mut filter = vec![0_u64; filter_words];
+        let bit = |key: u64| (key >> (64 - FILTER_BITS)) as usize;
+        asked.iter().for_each(|&key| filter[bit(key) / 64] |= 1 << (bit(key) % 64));
         let counts = Mutex::new(vec![Counts::default(); 2 * self.windows.len()]);
         let note = |kmer, count| {
-            if count >= least {
-                let key = key(kmer);
+            let key = key(kmer);
+            if count >= least && filter[bit(key) / 64] >> (bit(key) % 64) & 1 == 1 {
                 let numbers = asked[asked.partition_point(|&it| it < key)..].iter().map(|it| (it - key) as usize);
                 for number in numbers.take_while(|&number| number < 2 * self.windows.len()) {
                     let counts = &mut counts.lock()[number];

@@ -18,6 +18,16 @@ fn reads(rng: &mut Rng, genome: &str, length: usize, depth: usize, one_error_in:
     (0..genome.len() * depth / length).map(read).collect()
 }
 
+fn contigs(mut genome: &str, mut length: impl FnMut() -> usize) -> String {
+    let mut fasta = String::new();
+    while !genome.is_empty() {
+        let contig;
+        (contig, genome) = genome.split_at(length().min(genome.len()));
+        fasta += &format!(">c\n{contig}\n");
+    }
+    fasta
+}
+
 /// Gives the threshold, and whether there was a warning.
 fn count(fasta: &str, options: &str) -> (u64, bool) {
     let sandbox = Sandbox::new();
@@ -30,9 +40,14 @@ fn count(fasta: &str, options: &str) -> (u64, bool) {
 #[test]
 fn noisy_reads_of_a_few_kilobases_are_no_assembly_though_they_have_contaminants() {
     let rng = &mut Rng::with_seed(1);
-    let [genome, foreign] = [100_000, 400_000].map(|bases| random_letters(rng, bases));
+    let genome = random_letters(rng, 100_000);
     for (length, depth, one_error_in) in [(3000, 30, 100), (1000, 30, 100), (2000, 50, 33)] {
-        let fasta = reads(rng, &genome, length, depth, one_error_in) + &reads(rng, &foreign, length, 1, one_error_in);
+        let own = reads(rng, &genome, length, depth, one_error_in);
+        // At 1x, the other sequence is just as well a nucleus beside its plastid.
+        let foreign = random_letters(rng, 400_000);
+        let fasta = own.clone() + &reads(rng, &foreign, length, 1, one_error_in);
+        assert_eq!(["--min-count 1", ""].map(|options| count(&fasta, options)), [(2, true); 2], "reads of {length}");
+        let fasta = own + &contigs(&foreign, || length);
         assert!(matches!(count(&fasta, "--min-count 1"), (3.., false)), "reads of {length}");
         assert!(matches!(count(&fasta, ""), (3.., false)), "reads of {length}");
     }
@@ -94,8 +109,11 @@ fn very_noisy_reads_are_no_assembly_though_their_k_mers_are_shallow() {
 fn low_qualities_tell_thin_noisy_reads_from_the_contigs_of_a_polyploid() {
     let rng = &mut Rng::with_seed(7);
     let genome = random_letters(rng, 50_000);
-    let fasta = reads(rng, &genome, 2000, 6, 33);
-    for (scores, threshold) in [("+5,-", 2), ("~Z~I", 1)] {
+    let noisy = reads(rng, &genome, 2000, 6, 33);
+    let polyploid = contigs(&String::from_iter((0..4).map(|_| mutated(rng, &genome, 33))), || 2000);
+    for (fasta, scores, threshold) in
+        [(&noisy, "+5,-", 2), (&noisy, "~Z~I", 2), (&polyploid, "+5,-", 2), (&polyploid, "~Z~I", 1)]
+    {
         let record = |letters| format!("@r\n{letters}\n+\n{}\n", scores.repeat(500));
         assert_eq!(
             count(&String::from_iter(fasta.lines().skip(1).step_by(2).map(record)), "--min-count 1").0,
@@ -123,6 +141,54 @@ fn neither_many_alleles_nor_islands_of_genes_make_reads_of_an_assembly() {
 
     let repeats = random_letters(rng, 40_000);
     let genome = String::from_iter((0..20).map(|_| random_letters(rng, 20_100) + &mutated(rng, &repeats, 100)));
-    let contig = |letters| format!(">c\n{}\n", String::from_utf8_lossy(letters));
-    assert_eq!(count(&String::from_iter(genome.as_bytes().chunks(2000).map(contig)), "--min-count 1").0, 1);
+    assert_eq!(count(&contigs(&genome, || 2000), "--min-count 1").0, 1);
+}
+
+#[test]
+fn no_contig_need_be_long_for_an_assembly_to_keep_its_k_mers() {
+    let rng = &mut Rng::with_seed(10);
+    let (plain, family) = (random_letters(rng, 100_000), random_letters(rng, 4000));
+    let hexaploid = String::from_iter((0..6).map(|_| mutated(rng, &plain[..30_000], 70)));
+    let repetitive = String::from_iter((0..50).map(|_| random_letters(rng, 3000) + &mutated(rng, &family, 200)));
+    for (genome, longest) in [(&plain, 500), (&hexaploid, 520), (&repetitive, 650)] {
+        assert_eq!(count(&contigs(genome, || rng.usize(200..longest)), "--min-count 1").0, 1, "up to {longest}");
+    }
+}
+
+#[test]
+fn what_may_be_contigs_or_contaminated_reads_keeps_its_k_mers_with_a_warning() {
+    let rng = &mut Rng::with_seed(11);
+    let [deep, unique] = [20_000, 60_000].map(|bases| random_letters(rng, bases));
+    let fasta = reads(rng, &deep, 400, 30, 200) + &contigs(&unique, || 400);
+    assert_eq!(count(&fasta, "--min-count 1"), (1, true));
+    assert!(matches!(count(&fasta, ""), (3.., false)));
+}
+
+#[test]
+fn thin_noisy_reads_without_qualities_are_no_assembly() {
+    let rng = &mut Rng::with_seed(12);
+    let genome = random_letters(rng, 100_000);
+    for (k, depth, one_error_in) in [(21, 10, 20), (21, 8, 25), (31, 10, 33)] {
+        let fasta = reads(rng, &genome, 2000, depth, one_error_in);
+        assert_eq!(count(&fasta, &format!("-k {k} --min-count 1")).0, 2, "at {depth}x");
+    }
+}
+
+#[test]
+fn a_deep_plastid_does_not_set_the_threshold_of_a_thin_nucleus() {
+    let rng = &mut Rng::with_seed(13);
+    for (nucleus, depth) in [(200_000, 40), (60_000, 40), (100_000, 300)] {
+        let [nucleus, plastid] = [nucleus, 30_000].map(|bases| random_letters(rng, bases));
+        let fasta = reads(rng, &nucleus, 150, 1, 500) + &reads(rng, &plastid, 150, depth, 500);
+        assert_eq!(count(&fasta, ""), (2, true), "at {depth}x");
+    }
+}
+
+#[test]
+fn an_error_that_spoils_a_whole_read_is_no_thin_sequence() {
+    let rng = &mut Rng::with_seed(14);
+    let genome = random_letters(rng, 10_000);
+    for (length, k) in [(50, 31), (150, 101)] {
+        assert!(matches!(count(&reads(rng, &genome, length, 1000, 300), &format!("-k {k}")), (4.., false)), "k={k}");
+    }
 }
