@@ -16,7 +16,6 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Loaded, Spill};
 use thresh_rules::pairs::{DepthSurvey, PairRules};
-use thresh_rules::table::SHORTEST_CIRCLE;
 use thresh_rules::{Carrying, Coverage};
 
 use crate::checksum::KmerChecksum;
@@ -69,11 +68,6 @@ impl<'a> Unitig<'a> {
     pub fn towards(&self, end: UnitigEnd) -> Sequence<'a> {
         assert_eq!(end.unitig(), self.id, "the end is one of this unitig's");
         self.sequence.reversed_if(!end.is_last())
-    }
-
-    /// Whether it leads back into itself, and is long enough to be taken for a circular molecule.
-    pub fn is_circle(&self, k: usize) -> bool {
-        self.sequence.len() >= SHORTEST_CIRCLE && is_loop(self.sequence, k)
     }
 
     /// The number of k-mers and their total count.
@@ -224,7 +218,7 @@ impl UnitigGraph {
 }
 
 /// Whether a unitig ends with the junction that it begins with.
-fn is_loop(bases: Sequence, k: usize) -> bool {
+pub(crate) fn is_loop(bases: Sequence, k: usize) -> bool {
     (0..k - 1).all(|at| bases.base(at) == bases.base(bases.len() + 1 - k + at))
 }
 

@@ -24,6 +24,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod checksum;
+mod circles;
 mod clean;
 mod compact;
 mod contigs;

@@ -17,7 +17,7 @@ use thresh_graph::{Bases, BasesBuf, ContigList, Contigs, SequenceBuf, StoredCont
 use thresh_rules::Options;
 use thresh_rules::format::Visit;
 use thresh_rules::long_reads::draft::Fill;
-use thresh_rules::long_reads::spelling::{Figures, Piece, Shape, Spelling};
+use thresh_rules::long_reads::spelling::{Figures, Piece, Spelling};
 
 use crate::anchors::coverage;
 use crate::bases::received;
@@ -38,13 +38,13 @@ struct Member {
 impl Record<'_> for Member {
     fn write(&self, out: &mut Vec<Word>) {
         let Self { id, joined: Joined { partners, label }, ref piece } = *self;
-        (Compact((id, partners, label, piece.len, piece.visits.len())), piece.contig).write(out);
+        (Compact((id, partners, label, piece.len, piece.is_circular, piece.visits.len())), piece.contig).write(out);
         piece.visits.iter().for_each(|visit| visit.write(out));
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let (Compact((id, partners, label, len, visits)), contig) = Record::take(words);
-        let piece = Piece { len, contig, visits: (0_usize..visits).map(|_| Visit::take(words)).collect() };
+        let (Compact((id, partners, label, len, is_circular, visits)), contig) = Record::take(words);
+        let piece = Piece { len, contig, is_circular, visits: (0_usize..visits).map(|_| Visit::take(words)).collect() };
         Self { id, joined: Joined { partners, label }, piece }
     }
 }
@@ -163,7 +163,8 @@ fn send_joined(
 ) -> Result<()> {
     pieces.try_for_each(chunk, |id, contig, ranges, number| {
         let Some(joined) = joined(id) else { return Ok(()) };
-        let (hash, piece) = (mix(joined.label), Piece::new(ranges, number, coverage(contig), contig.visits()));
+        let (hash, piece) =
+            (mix(joined.label), Piece::new(ranges, number, coverage(contig), contig.is_circular, contig.visits()));
         members.with_outbox(|outbox| outbox.send_by_hash(hash, &Member { id, joined, piece }))?;
         segments::send(Part::Piece(id), contig.sequence, ranges[number].clone(), hash, segments)
     })
@@ -180,12 +181,11 @@ fn list_others(
         if !is_alone(id) {
             return Ok(());
         }
-        let piece = Piece::new(ranges, number, coverage(contig), contig.visits());
+        let piece = Piece::new(ranges, number, coverage(contig), contig.is_circular, contig.visits());
         let (mut spelling, mut bases) = (Spelling::default(), BasesBuf::new(writer.team.pool()));
         spelling.add(contig.k, &piece, false, [None; 2]);
         bases.append(contig.sequence, ranges[number].clone())?;
-        let shape = Shape::of_piece(contig.is_circular, ranges);
-        writer.add(Layout { spelling, parts: vec![(piece.len, false)], shape }, bases)
+        writer.add(Layout { spelling, parts: vec![(piece.len, false)] }, bases)
     })?;
     writer.finish()
 }
@@ -195,7 +195,6 @@ struct Layout {
     spelling: Spelling,
     /// The bases that it has of each piece and fill, and whether they are of the other strand.
     parts: Vec<(usize, bool)>,
-    shape: Shape,
 }
 
 impl Layout {
@@ -229,8 +228,7 @@ impl Layout {
             }
             if places.len() > earlier {
                 let parts = places[earlier..].iter().map(|it| (it.kept.len(), it.is_reversed)).collect();
-                let shape = if beyond(first).is_some() { Shape::NewCircle } else { Shape::Linear };
-                contigs.push(Self { spelling, parts, shape });
+                contigs.push(Self { spelling, parts });
             }
         }
         contigs
@@ -251,8 +249,8 @@ impl<'a> Writer<'a> {
         Self { team, k, min_contig_len: options.min_contig_len, list: ContigList::new(k), read_back: Wrapping(0) }
     }
 
-    fn add(&mut self, Layout { mut spelling, parts, shape }: Layout, mut bases: BasesBuf<'a>) -> Result<()> {
-        let repeated = spelling.close(self.k, shape);
+    fn add(&mut self, Layout { mut spelling, parts }: Layout, mut bases: BasesBuf<'a>) -> Result<()> {
+        let repeated = spelling.close(self.k);
         if repeated > 0 {
             let once = std::mem::replace(&mut bases, BasesBuf::new(self.team.pool()));
             once.finish(|once| [once.len(), repeated].into_iter().try_for_each(|len| bases.append(once, 0..len)))?;
@@ -264,7 +262,7 @@ impl<'a> Writer<'a> {
                 start += len;
             }
             let Some(total_count) = spelling.finish(self.k, self.min_contig_len) else { return Ok(()) };
-            self.list.push_with_case(bases, total_count, &spelling.visits, shape != Shape::Linear, &spelling.lower_case)
+            self.list.push_with_case(bases, total_count, &spelling.visits, spelling.is_circular(), &spelling.lower_case)
         })
     }
 

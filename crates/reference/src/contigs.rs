@@ -35,10 +35,10 @@ pub struct Contig {
 
 impl Contig {
     /// Takes the unitig with this id as a contig.
-    pub fn of_unitig(id: usize, unitig: &Unitig, k: usize) -> Self {
+    pub fn of_unitig(id: usize, unitig: &Unitig, is_circular: bool) -> Self {
         let visits = vec![Visit { start: 0, len: unitig.bases.len(), unitig: id as u64, is_reversed: false }];
         let (bases, total_count) = (unitig.bases.clone(), unitig.total_count);
-        Self { bases, total_count, visits, is_circular: unitig.is_circle(k), ..Self::default() }
+        Self { bases, total_count, visits, is_circular, ..Self::default() }
     }
 
     pub(crate) fn header(&self, name: u64, k: usize) -> SequenceHeader {

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use thresh_dna::with_width;
+use thresh_rules::circles::{SHORTEST_CIRCLE, leads_out};
 use thresh_rules::{Coverage, EndKind, Rules};
 
 use crate::junctions::End;
@@ -34,6 +35,20 @@ impl UnitigGraph {
     /// Finds the links at every end.
     pub fn links(&self) -> Links {
         Links(self.map_ends(|_, neighbours, _| neighbours))
+    }
+
+    /// Whether each unitig is a [circular molecule](thresh_rules::circles).
+    pub(crate) fn are_circles(&self) -> Vec<bool> {
+        let (k, unitigs) = (self.k, Vec::from_iter(self.all_kept().filter(|it| it.0 == self.k).map(|it| it.1.clone())));
+        let all = Self { k, unitigs, kept: Vec::new() };
+        let links = all.links();
+        let is_circle = |(id, unitig): (usize, &Unitig)| {
+            let mut others = End::both(id).into_iter().flat_map(|end| links.of(end)).filter(|it| it.path() != id);
+            unitig.bases.len() >= SHORTEST_CIRCLE
+                && unitig.bases.ends_with(&unitig.bases[..k - 1])
+                && !others.any(|it| leads_out(all.unitigs[it.path()].coverage(k), unitig.coverage(k)))
+        };
+        self.unitigs.iter().enumerate().map(is_circle).collect()
     }
 
     /// Removes the unitigs that are [left out](Rules::is_left_out). The others are not compacted again.
@@ -70,7 +85,7 @@ impl UnitigGraph {
     /// Computes a value for each end, and returns the values indexed by [`End::index`]. `value` is given the coverage
     /// of the end's unitig, the ends that it is linked to, and the coverage of each unitig on its own side of the
     /// junction.
-    fn map_ends<T: Send>(&self, value: impl Fn(Coverage, Vec<End>, Vec<Coverage>) -> T + Sync) -> Vec<T> {
+    pub(crate) fn map_ends<T: Send>(&self, value: impl Fn(Coverage, Vec<End>, Vec<Coverage>) -> T + Sync) -> Vec<T> {
         let (k, value) = (self.k, &value);
         let coverage = |end: End| self.unitigs[end.path()].coverage(k);
         let mut values: Vec<(End, T)> = with_width!(k, W => {

@@ -72,7 +72,10 @@ fn assemble_trimmed(reads: &Reads, given: &Summary, options: &Options, facts: &R
     let ((sequences, mate_libraries), Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
         let built = checked_graph(reads, options, facts, &series.without_pairs, false);
         let (k, unitigs) = (built.graph.k, built.graph.unitigs.iter().enumerate());
-        let contigs = unitigs.map(|(id, unitig)| Contig::of_unitig(id, unitig, k)).collect();
+        let contigs = unitigs
+            .zip(built.graph.are_circles())
+            .map(|((id, it), is_circle)| Contig::of_unitig(id, it, is_circle))
+            .collect();
         let sequences = Sequences { k, contigs, alternates: Vec::new(), scaffolds: None };
         let scaffold = |sorted| pairs::scaffold_unitigs(&built.graph, sorted, reads, options, built.rules.copy_tenths);
         (

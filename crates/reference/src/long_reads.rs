@@ -7,7 +7,7 @@ use thresh_dna::with_width;
 use thresh_rules::long_reads::draft::{Draft, FLANK_BASES, Fill, Flank};
 use thresh_rules::long_reads::joins::{self, ASIDE_ROUNDS, Excerpt, Exit};
 use thresh_rules::long_reads::placing::{self, Chain, Hit, Placement, Read, SHORTEST_READ};
-use thresh_rules::long_reads::spelling::{Piece, Shape, Spelling};
+use thresh_rules::long_reads::spelling::{Piece, Spelling};
 use thresh_rules::long_reads::tiles::{Tile, Tiling, Trie};
 use thresh_rules::long_reads::{
     POLISHING_ROUNDS, Survey, may_be_joined, may_have_copies, pieces, reverse_complement, seeds,
@@ -19,8 +19,8 @@ use crate::contigs::{Contig, Sequences, sorted};
 use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
-/// A piece with its bases, and the shape that it has by itself.
-type Part<'a> = (Piece, &'a [u8], Shape);
+/// A piece with its bases.
+type Part<'a> = (Piece, &'a [u8]);
 /// For each joined end, its partner and what lies on the way there.
 type Gaps = BTreeMap<UnitigEnd, (UnitigEnd, Fill, Vec<u8>)>;
 
@@ -64,8 +64,14 @@ fn join(
         let (ranges, found) = pieces::cut(contig.bases.len(), &anchors, &placements, &mut survey);
         found.iter().for_each(|it| passages[it.read.address as usize].push(it.numbered_from(parts.len() as u64)));
         for (number, range) in ranges.iter().cloned().enumerate() {
-            let piece = Piece::new(&ranges, number, coverage(contig, rules.k), contig.visits.iter().copied());
-            parts.push((piece, &contig.bases[range], Shape::of_piece(contig.is_circular, &ranges)));
+            let piece = Piece::new(
+                &ranges,
+                number,
+                coverage(contig, rules.k),
+                contig.is_circular,
+                contig.visits.iter().copied(),
+            );
+            parts.push((piece, &contig.bases[range]));
         }
     }
     if survey.verdict().is_err() {
@@ -208,21 +214,16 @@ fn spell(k: usize, options: &Options, parts: &[Part], gaps: &Gaps, covered: BTre
     for first in ends().filter(|end| !gaps.contains_key(end)).chain(ends()) {
         let (mut spelling, mut bases, mut next) = (Spelling::default(), Vec::new(), Some(first));
         while let Some(entry) = next.filter(|entry| done.insert(entry.unitig())) {
-            let ((piece, own, _), after) = (&parts[entry.unitig() as usize], gaps.get(&entry.opposite()));
+            let ((piece, own), after) = (&parts[entry.unitig() as usize], gaps.get(&entry.opposite()));
             let before = gaps.get(&entry).map(|it| it.1.clone().reversed_if(true));
             let kept = spelling.add(k, piece, entry.is_last(), [before.as_ref(), after.map(|it| &it.1)]);
             bases.extend(&turned(own, entry.is_last())[kept]);
             bases.extend(after.iter().flat_map(|it| &it.2));
             next = after.map(|it| it.0);
         }
-        let shape = match [first, first.opposite()].map(|end| gaps.contains_key(&end)) {
-            [true, _] => Shape::NewCircle,
-            [false, true] => Shape::Linear,
-            [false, false] => parts[first.unitig() as usize].2,
-        };
-        bases.extend_from_within(..spelling.close(k, shape));
+        bases.extend_from_within(..spelling.close(k));
         if let Some(total_count) = spelling.finish(k, options.min_contig_len) {
-            let (Spelling { visits, lower_case, .. }, is_circular) = (spelling, shape != Shape::Linear);
+            let (is_circular, Spelling { visits, lower_case, .. }) = (spelling.is_circular(), spelling);
             contigs.push(Contig { bases, total_count, visits, is_circular, lower_case, ..Contig::default() });
         }
     }

@@ -2,7 +2,6 @@
 
 use thresh_dna::{Kmer, LETTERS};
 use thresh_rules::pairs::{DepthSurvey, PairRules};
-use thresh_rules::table::SHORTEST_CIRCLE;
 use thresh_rules::{Coverage, sort_key};
 
 /// The k-mers of a sequence of bases, in order and on its strand.
@@ -64,11 +63,6 @@ impl Unitig {
     /// The coverage without GC bias.
     pub(crate) fn corrected(&self, rules: &PairRules) -> Coverage {
         rules.corrected(self.coverage(rules.k), self.gc_bases())
-    }
-
-    /// Whether it leads back into itself, and is long enough to be taken for a circular molecule.
-    pub(crate) fn is_circle(&self, k: usize) -> bool {
-        self.bases.len() >= SHORTEST_CIRCLE && self.bases.ends_with(&self.bases[..k - 1])
     }
 
     pub(crate) fn kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {

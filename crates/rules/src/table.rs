@@ -11,8 +11,6 @@ use crate::format::{Names, SequenceHeader, write_number};
 /// The first line of `contigs.tsv`.
 pub const TABLE_HEADER: &[u8] = b"name\tlength\tdepth\tgc_percent\tcircular\tflags\n";
 
-/// A shorter loop in the graph is far more often a tandem repeat than a molecule.
-pub const SHORTEST_CIRCLE: usize = 1000;
 /// The least depth, in percent of one copy's, and the least length of an organelle's contig that is no circle. The copies
 /// of a repeat differ, so the more of them there are, the more seldom they give a long contig.
 const ORGANELLE_DEPTHS_AND_LENGTHS: [(u64, u64); 2] = [(DEEP_PERCENT, 10_000), (400, 2000)];

@@ -67,11 +67,12 @@ impl Sequences {
 
     /// Lists this node's unitigs as contigs.
     pub fn list_unitigs(team: &Team, graph: &UnitigGraph) -> Result<Vec<StoredContigs>> {
+        let circles = graph.circles(team)?;
         team.map(graph.buckets(), |bucket| {
             let mut list = ContigList::new(graph.k());
             for unitig in graph.bucket(bucket)?.iter() {
                 let whole = Visit { start: 0, len: unitig.sequence.len(), unitig: unitig.id, is_reversed: false };
-                list.push(unitig.sequence, unitig.total_count, &[whole], unitig.is_circle(graph.k()));
+                list.push(unitig.sequence, unitig.total_count, &[whole], circles.contains(&unitig.id));
             }
             list.store(team)
         })

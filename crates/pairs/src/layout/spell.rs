@@ -4,6 +4,7 @@
 //! unitigs that are left out must be that of the graph. So each unitig is in at most one chain, once and letter for
 //! letter, and none is lost on the way.
 
+use std::collections::BTreeSet;
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
@@ -132,6 +133,7 @@ impl Joins<'_> {
         let labels = self.label_chains(team)?;
         let merged = self.close_loops(team, &labels)?;
         let Setting { graph, rules, totals, .. } = self.evidence.setting;
+        let circles = graph.circles(team)?;
         // Each task frees its own cells.
         let tasks = self.evidence.buckets.into_iter().zip(self.anchors).zip(self.joins).zip(labels).enumerate();
         let layout = graph.ids().layout(team, 16 * graph.ids().total());
@@ -141,7 +143,7 @@ impl Joins<'_> {
                 (extensions.into_inner()?, anchors.into_inner()?, joins.into_inner()?, labels.read()?);
             let (mut labels, mut figures) = (Labelled::read_all(&labels).peekable(), Figures::default());
             for (unitig, anchor) in graph.bucket(bucket)?.iter().zip(anchors) {
-                let (sides, is_written) = sides_of(rules, unitig, anchor, &extensions, &joins);
+                let (sides, is_written) = sides_of(rules, unitig, anchor, &circles, &extensions, &joins);
                 let (checksum, label) = (unitig.sequence.checksum(), labels.next_if(|it| it.id == unitig.id));
                 let own = Figures {
                     anchors: (anchor.role() != Role::NoAnchor).into(),
@@ -167,7 +169,8 @@ impl Joins<'_> {
             let (contigs, alternates) = (ContigList::new(rules.k), ContigList::new(rules.k));
             let mut spelt = Spelt { contigs, alternates, joins: 0, alleles: 0 };
             let chains = members.chunk_by(|a, b| a.label == b.label);
-            let accounted_for = chains.map(|chain| spell_chain(rules, chain, &mut spelt)).fold(0, u64::wrapping_add);
+            let accounted_for =
+                chains.map(|chain| spell_chain(rules, chain, &circles, &mut spelt)).fold(0, u64::wrapping_add);
             totals.joined_ends.came_out(2 * spelt.joins);
             let figures = Figures { accounted_for, alleles: spelt.alleles, ..Figures::default() };
             Ok((spelt.contigs.store(team)?, spelt.alternates.store(team)?, figures))
@@ -183,6 +186,7 @@ fn sides_of<'a>(
     rules: &PairRules,
     unitig: Unitig,
     anchor: Anchor,
+    circles: &BTreeSet<UnitigId>,
     extensions: &'a EndLists,
     joins: &'a EndLists,
 ) -> ([Side<'a>; 2], bool) {
@@ -191,7 +195,7 @@ fn sides_of<'a>(
     let has_hits = path_before.hits().chain(path_after.hits()).next().is_some();
     let is_joined = ends.iter().any(|&end| Join::of(joins, end, Outcome::Joined).is_some());
     // The extensions of a circle would only go round it again.
-    let has_flanks = role == Role::Anchor && (is_joined || !unitig.is_circle(rules.k));
+    let has_flanks = role == Role::Anchor && (is_joined || !circles.contains(&unitig.id));
     let sides =
         [(ends[0], first), (ends[1], last)].map(|(end, extension)| match Join::of(joins, end, Outcome::Joined) {
             Some(Join { neighbour, overlap, between, .. }) => {
@@ -231,6 +235,7 @@ struct Spelt {
 fn spell_chain(
     rules: &PairRules,
     members: &[Member],
+    circles: &BTreeSet<UnitigId>,
     Spelt { contigs, alternates, joins, alleles }: &mut Spelt,
 ) -> u64 {
     let member = |end: UnitigEnd| {
@@ -297,7 +302,7 @@ fn spell_chain(
     if written.len() >= rules.min_contig_len {
         visits.iter_mut().for_each(|visit| visit.start -= first);
         let is_circular =
-            side(first_entry).neighbour.is_some() || members.len() == 1 && members[0].unitig.is_circle(rules.k);
+            side(first_entry).neighbour.is_some() || members.len() == 1 && circles.contains(&first_entry.unitig());
         contigs.push(written, rules.total_count(coverage, written.len()), &visits, is_circular);
     }
     read_back
@@ -333,6 +338,9 @@ mod tests {
         }));
         let expected = anchors.iter().map(|anchor| anchor.sequence().checksum()).fold(0, u64::wrapping_add);
         let [contigs, alternates] = [rules.k; 2].map(ContigList::new);
-        assert_eq!(spell_chain(&rules, &members, &mut Spelt { contigs, alternates, joins: 0, alleles: 0 }), expected);
+        assert_eq!(
+            spell_chain(&rules, &members, &BTreeSet::new(), &mut Spelt { contigs, alternates, joins: 0, alleles: 0 }),
+            expected
+        );
     }
 }

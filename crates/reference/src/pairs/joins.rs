@@ -200,7 +200,7 @@ impl Layout {
     /// Gives the contigs that are written, and the alternates.
     pub fn spell(&self, anchors: &Anchors, ends: &[Extended]) -> [Vec<Contig>; 2] {
         let (rules, mut contigs, mut alternates) = (&anchors.rules, Vec::new(), Vec::new());
-        let mut is_spelt = vec![false; self.roles.len()];
+        let (mut is_spelt, are_circles) = (vec![false; self.roles.len()], anchors.graph.are_circles());
         // What no walk from an open end reaches is a circle. Its walk begins at the first end of its least unitig.
         let open_ends = (0..ends.len()).filter(|&end| self.joins[end].is_none());
         for entry in open_ends.chain((0..ends.len()).step_by(2)) {
@@ -240,8 +240,7 @@ impl Layout {
 
             let [before, after] = [entry, exit].map(|end| &ends[end].extension);
             let role = self.roles[entry / 2];
-            let is_circular = self.joins[entry].is_some()
-                || members.len() == 1 && anchors.graph.unitigs[entry / 2].is_circle(rules.k);
+            let is_circular = self.joins[entry].is_some() || members.len() == 1 && are_circles[entry / 2];
             if role == Role::Anchor && !is_circular {
                 let [before, after] = [before, after].map(|flank| &flank.bases[..flank.uncontested]);
                 bases = [&reverse_complement(before), &bases, after].concat();

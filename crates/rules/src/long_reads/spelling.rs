@@ -17,14 +17,23 @@ pub struct Piece {
     pub contig: Coverage,
     /// The unitigs that it holds whole.
     pub visits: Vec<Visit>,
+    /// Whether it is the whole of a circle.
+    pub is_circular: bool,
 }
 
 impl Piece {
     /// Describes one of the `pieces` of a contig that has these visits. A unitig that two of them hold belongs to the first.
-    pub fn new(pieces: &[Range<usize>], number: usize, contig: Coverage, visits: impl Iterator<Item = Visit>) -> Self {
+    pub fn new(
+        pieces: &[Range<usize>],
+        number: usize,
+        contig: Coverage,
+        is_circular: bool,
+        visits: impl Iterator<Item = Visit>,
+    ) -> Self {
         let (Range { start, end }, taken) = (pieces[number].clone(), pieces[..number].last().map_or(0, |it| it.end));
         let own = visits.filter(|it| start <= it.start && (taken + 1..=end).contains(&(it.start + it.len)));
-        Self { len: end - start, contig, visits: own.map(|it| Visit { start: it.start - start, ..it }).collect() }
+        let visits = own.map(|it| Visit { start: it.start - start, ..it }).collect();
+        Self { len: end - start, contig, visits, is_circular: is_circular && pieces.len() == 1 }
     }
 }
 
@@ -64,7 +73,7 @@ impl Figures {
 
 /// Whether a contig is a circle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shape {
+enum Shape {
     /// It is none.
     Linear,
     /// It was one before the long reads, so its last bases repeat its first.
@@ -73,17 +82,12 @@ pub enum Shape {
     NewCircle,
 }
 
-impl Shape {
-    /// That of one of the `pieces` of a contig, if it is joined to nothing.
-    pub fn of_piece(is_contig_circular: bool, pieces: &[Range<usize>]) -> Self {
-        if is_contig_circular && pieces.len() == 1 { Self::OldCircle } else { Self::Linear }
-    }
-}
-
 /// A contig, as far as it has been spelt.
 #[derive(Default)]
 pub struct Spelling {
     len: usize,
+    /// The first piece decides this.
+    shape: Option<Shape>,
     /// The bases that come from pieces, and the sum of their mean counts.
     counted: [u64; 2],
     /// The unitigs that it holds whole. They share no k-mer.
@@ -102,6 +106,12 @@ impl Spelling {
         is_reversed: bool,
         [before, after]: [Option<&Fill>; 2],
     ) -> Range<usize> {
+        // Only a circle has a gap before its first piece.
+        self.shape.get_or_insert(match (before, after) {
+            (Some(_), _) => Shape::NewCircle,
+            (None, None) if piece.is_circular => Shape::OldCircle,
+            _ => Shape::Linear,
+        });
         let kept = before.map_or(0, |it| it.tips[1])..piece.len - after.map_or(0, |it| it.tips[0]);
         let agreed = kept.start - before.map_or(0, |it| it.agreed[1].min(self.len))
             ..kept.end + after.map_or(0, |it| it.agreed[0]);
@@ -123,9 +133,14 @@ impl Spelling {
         kept
     }
 
+    /// Whether the contig leads back into itself.
+    pub fn is_circular(&self) -> bool {
+        matches!(self.shape, Some(Shape::OldCircle | Shape::NewCircle))
+    }
+
     /// Gives the number of its first bases that the contig has once more at its end, once all pieces have been added.
-    pub fn close(&mut self, k: usize, shape: Shape) -> usize {
-        let repeated = if shape == Shape::NewCircle { self.len.min(k - 1) } else { 0 };
+    pub fn close(&mut self, k: usize) -> usize {
+        let repeated = if self.shape == Some(Shape::NewCircle) { self.len.min(k - 1) } else { 0 };
         let again = self.lower_case.iter().take_while(|it| it.start < repeated);
         self.lower_case.extend(Vec::from_iter(again.map(|it| self.len + it.start..self.len + it.end.min(repeated))));
         self.len += repeated;

@@ -1,5 +1,6 @@
 //! Samples that are put together letter by letter, of which it is known what must be written and what must be said.
 
+mod circles;
 mod figures;
 mod guesses;
 mod joins;
