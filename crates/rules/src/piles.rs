@@ -163,7 +163,8 @@ impl Piling {
     }
 
     /// Visits the arms of each sequence that a pile spells. It spells none unless most reads of its mark have joined it, and
-    /// they are on both strands or all shallow. Equal reads count once.
+    /// they are on both strands or all shallow. Equal reads count once. So do those that begin and end at the same places,
+    /// since the duplicates of PCR share its errors.
     ///
     /// The first arm and then the second are extended by each base on which two reads agree. A read that is outvoted for the
     /// second time stops voting. Where two bases each have two votes, both go on, each with only the reads that have it.
@@ -178,6 +179,9 @@ impl Piling {
         }
         pile.sort_unstable();
         pile.dedup_by_key(|it| it.arms);
+        let place = |it: &PiledRead| (it.arms.map(|arm| arm.len), it.is_forward);
+        pile.sort_by_key(place);
+        pile.dedup_by_key(|it| place(it));
         let voters = Voters { reads: (1 << pile.len()) - 1, outvoted: 0 };
         voters.extend(pile, 0, Arm::default(), &mut |first, voters| {
             voters.extend(pile, 1, Arm::default(), &mut |second, _| visit([first, second]))
@@ -224,5 +228,25 @@ impl Voters {
             arm.set(at, base);
             Self { reads, outvoted: self.outvoted | against }.extend(pile, side, arm, visit);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn duplicates_do_not_confirm_each_other_though_one_is_misread() {
+        let read = |lengths: [usize; 2], last_word| {
+            let arms = [0, 1].map(|side| Arm { words: [side as u64, 0, last_word, 0], len: lengths[side] });
+            PiledRead::new(arms, [2, 2], 4)
+        };
+        let spelt = |lengths| {
+            let mut bases = 0;
+            Piling { times: 1, most_level: 8 }
+                .spell(&mut vec![read([70, 81], 0), read(lengths, 1)], |arms| bases += arms[0].len);
+            bases
+        };
+        assert_eq!([[70, 81], [75, 76]].map(spelt), [0, 70]);
     }
 }
