@@ -42,7 +42,7 @@ A deep anchor whose one neighbour is not deep offers no join. The samples have 7
 
 On 1,440 fresh arrays, the third row and the last both have 14, and `4d8eec97` has 71. All 14 have three units. The four that were traced had 2.3 to 2.5 times one copy's depth, so the piece between the units was passed once.
 It is now stepped over from 2 copies on instead of 2.5. That leaves none of the 14, and 2.25 leaves two. Stepping over it always makes 43. On 27 Mb of *Arabidopsis*, the auNGA falls by at most 0.3%.
-The limit of the table's last row [has since fallen to 1.6](bugs/deeply-read-array-of-short-units-loses-a-copy.md).
+The rule of the table's last row [has since been replaced](arrays-and-contaminants.md#tandem-arrays).
 
 ## Uneven tetraploids
 

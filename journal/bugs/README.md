@@ -121,6 +121,7 @@ not in this repository, since the tests have taken their place.
 - [Acknowledged batches whose files were deleted went unnoticed, and vanished with the process](deleted-batches-of-an-idle-job-go-unnoticed.md)
 - [A descriptor of a partly read file is read from its start](descriptor-of-a-partly-read-file-is-read-from-its-start.md)
 - [A differing copy of a file passes if its host is lost (open)](differing-copy-passes-if-its-host-is-lost.md)
+- [A diploid beside a contaminant was written twice (open in part)](diploid-beside-a-contaminant-is-written-twice.md)
 - [The check for disk under `--peers` was too lenient, and `plan` named too little](disk-for-a-job-is-underestimated.md)
 - [A node that had joined without its state disk left the manifest of a finished job](diskless-node-leaves-the-manifest-of-a-finished-job.md)
 - [Two ditto marks swallowed a row whose table was missing](ditto-marks-swallow-a-row-whose-table-is-missing.md)
@@ -474,7 +475,7 @@ not in this repository, since the tests have taken their place.
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
 - [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
 - [A panic that recurs asked for a retry](recurring-panic-asks-for-a-retry.md)
-- [The reference called a linear chromosome circular (open in part)](reference-calls-a-linear-chromosome-circular.md)
+- [The reference called a linear chromosome circular](reference-calls-a-linear-chromosome-circular.md)
 - [A refused `submit --interleaved` blocks its stream](refused-interleaved-submit-blocks-the-same-reads.md)
 - [A node that was refused for its OUT locked out the clients of its state folder](refused-node-locks-out-the-clients-of-its-folder.md)
 - [A refused command deleted the secret, without which the saved reads were nobody's](refused-resume-deletes-the-secret.md)

@@ -8,6 +8,6 @@
 
 **Fix.** An anchor of over three times the usual depth is again refused whatever its reads say. So the simpler rule was too simple.
 
-**Test.** None yet. The finder's script now has no array wrong. A port of it, with 240 arrays, passed without the fix too, and was dropped.
+**Test.** `the_unit_of_a_long_array_is_not_joined_to_its_flank_though_its_reads_agree` asks the rule itself. A port of the finder's script, with 240 arrays, passed without the fix too, and was dropped.
 
 **Cost.** Contigs end at a few more anchors, as they did in `e84266a0`.

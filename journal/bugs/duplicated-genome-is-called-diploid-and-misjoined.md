@@ -10,4 +10,4 @@
 
 **Test.** `a_much_duplicated_inbred_genome_is_not_taken_for_a_diploid`, which fails with `4d8eec97`.
 
-**Cost.** A contaminant with more k-mers than the genome, at 0.44 to 0.56 of its depth, is no longer found out. Only the links of the long unitigs could tell the two apart, and the survey has none.
+**Cost.** A contaminant with more k-mers than the genome, at 0.44 to 0.56 of its depth, is no longer found out. Nor was [a smaller one](diploid-beside-a-contaminant-is-written-twice.md), which has since been mended.

@@ -1,4 +1,4 @@
-# The reference called a linear chromosome circular (open in part)
+# The reference called a linear chromosome circular
 
 **Found by.** An independent tester of the fixes of the rules, a model.
 
@@ -10,6 +10,10 @@
 
 **Test.** `a_small_circle_that_long_reads_join_to_a_chromosome_is_linear_in_the_reference_too`, which fails without the fix.
 
-**Still open.** On the finder's sample, the cluster has 16 circles and the reference 17. That is not traced. No molecule of that sample is a circle.
+**A second cause.** The cluster still had 16 circles, and the reference 17. If the only join of a circle is refuted, the cluster spells it as a chain of one, and called every such chain linear. `Spelling` now decides the shape for both.
+`the_reference_agrees_on_a_circle_whose_join_by_a_chimeric_read_is_refuted` fails with `a13c4aef`. The finder's own sample was not kept, so this cause was found by reading.
 
-**Cost.** None.
+**The false circles.** If a chromosome ends with R B R, nothing else enters the last R, so B and R are one unitig that leads back into itself. Only its bases were asked. Now no unitig of a quarter of its depth may branch off at its junction. My first version missed the short ones that single reads leave out.
+`a_duplication_at_the_end_of_a_chromosome_is_no_circle_but_a_plasmid_is` finds 9 circles with `a13c4aef`, and now 1.
+
+**Cost.** Two small steps of the team, each with a pass over the ends of the unitigs.

@@ -162,12 +162,11 @@ fn build_graph<'a>(
     let graph = run_rounds(context, tables, guessed, used);
     let Some(sample) = sample else { return graph };
     let check = move |mut assembly: Assembly| {
-        let (PairRules { k, copy_tenths, fits_size, .. }, has_pairs) =
-            (surveyed(context, &assembly)?, used != Use::Contigs);
+        let (shown @ PairRules { fits_size, .. }, has_pairs) = (surveyed(context, &assembly)?, used != Use::Contigs);
         assembly.statistics.fits_size = fits_size;
-        let Some(rounds) = sample.corrected(context, guessed, has_pairs, copy_tenths) else { return Ok(assembly) };
+        let Some(rounds) = sample.corrected(context, guessed, has_pairs, &shown) else { return Ok(assembly) };
         drop(assembly);
-        if context.team.rank() == 0 {
+        if let (0, Some(&RoundSpec { k, copy_tenths: Some(copy_tenths), .. })) = (context.team.rank(), rounds.last()) {
             let depth = copy_tenths as f64 / 10.0;
             tracing::info!(
                 "one copy has a depth of {depth:.1} at k={k}, unlike the early guess, so the graph is built again"

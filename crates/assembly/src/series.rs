@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_pool::Buckets;
 use thresh_reads::{Batch, Summary};
+use thresh_rules::pairs::PairRules;
 use thresh_rules::{CENTRE_LENGTH, Guess, MOST_CENTRE_OCCURRENCES, Options, ReadFacts, RoundSpec, Sampling, Series};
 use thresh_table::{Spectra, Window};
 
@@ -61,9 +62,9 @@ impl Sample {
         context: &Context,
         guessed: &[RoundSpec],
         has_pairs: bool,
-        copy_tenths: u64,
+        surveyed: &PairRules,
     ) -> Option<Vec<RoundSpec>> {
-        let correct = |facts: &ReadFacts| Series::corrected(context.options, facts, guessed, has_pairs, copy_tenths);
+        let correct = |facts: &ReadFacts| Series::corrected(context.options, facts, guessed, has_pairs, surveyed);
         with_facts(context, &self.spectra, correct)
     }
 }

@@ -77,12 +77,12 @@ fn assemble_trimmed(reads: &Reads, given: &Summary, options: &Options, facts: &R
             .map(|((id, it), is_circle)| Contig::of_unitig(id, it, is_circle))
             .collect();
         let sequences = Sequences { k, contigs, alternates: Vec::new(), scaffolds: None };
-        let scaffold = |sorted| pairs::scaffold_unitigs(&built.graph, sorted, reads, options, built.rules.copy_tenths);
+        let scaffold = |sorted| pairs::scaffold_unitigs(&built.graph, sorted, reads, options, &built.rules);
         (
             if options.unitigs {
                 (sequences, Vec::new())
             } else {
-                let rules = || pairs::rules(&built.graph, reads, options, built.rules.copy_tenths);
+                let rules = || pairs::rules(&built.graph, reads, options, Some(&built.rules));
                 scaffold(
                     sequences.joined_by(&reads.long, &built.graph, options, rules).completed(&built.graph).sorted(),
                 )
@@ -121,8 +121,8 @@ fn checked_graph(reads: &Reads, options: &Options, facts: &ReadFacts, guessed: &
     if options.unitigs {
         return built;
     }
-    let copy_tenths = pairs::rules(&built.graph, reads, options, built.rules.copy_tenths).copy_tenths;
-    let Some(corrected) = Series::corrected(options, facts, guessed, has_pairs, copy_tenths) else { return built };
+    let shown = pairs::rules(&built.graph, reads, options, Some(&built.rules));
+    let Some(corrected) = Series::corrected(options, facts, guessed, has_pairs, &shown) else { return built };
     drop(built);
     build_graph(reads, options, &corrected, has_pairs)
 }

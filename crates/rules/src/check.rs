@@ -8,8 +8,8 @@ use libm::{exp2, log, pow};
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
-use crate::Coverage;
 use crate::depths::{Depths, LEAST_PEAK, MOST_COPIES};
+use crate::{Contaminant, Coverage};
 
 /// Two depths that differ by this factor are of different peaks.
 pub(crate) const LEAST_RATIO_OF_PEAKS: f64 = 1.4;
@@ -19,6 +19,10 @@ const BETWEEN_PEAKS: std::ops::Range<f64> = LEAST_RATIO_OF_PEAKS..1.65;
 const TWO_COPIES: std::ops::Range<f64> = 1.8..2.25;
 /// Similar copies seldom leave a unitig of so many k-mers uncut.
 const LEAST_LONG_KMERS: u64 = 4000;
+/// Two unitigs of so many k-mers that meet are no partners, but the flanks of a repeat in a simple genome.
+const MOST_KMERS_OF_PARTNER: u64 = 20_000;
+/// Long unitigs are not a contaminant's if this share of their ends have a partner. Gaps in the coverage make the other ends.
+const LEAST_SHARE_WITH_PARTNERS: f64 = 0.3;
 /// The last k is chosen to leave the genome less than this depth, if the reads are long enough.
 const AMPLE_DEPTH: f64 = 16.0;
 /// Two copies that differ at a greater share of their bases are taken for subgenomes. A great k sees fewer of the differences that
@@ -35,18 +39,33 @@ const LEAST_MOLECULE_COPIES: f64 = 8.0;
 const SIZE_TOLERANCE: std::ops::Range<f64> = 0.72..1.45;
 
 /// The k-mers in the unitigs of a graph, by the mean count of their unitig in tenths. There is one histogram for the unitigs
-/// of fewer than k/2 k-mers, one for the other short ones, and one for the long ones.
+/// of fewer than k/2 k-mers, one for the other short ones, and one for the long ones. A fourth has the k-mers of each long
+/// one once for each end at which it [has a partner](Self::add_end).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct UnitigDepths([Spectrum; 3]);
+pub struct UnitigDepths([Spectrum; 4]);
 
 impl UnitigDepths {
     /// Adds a unitig of a graph of k-mers of length `k`.
     pub fn add(&mut self, unitig: Coverage, k: usize) {
+        let length = usize::from(2 * unitig.kmers >= k as u64) + usize::from(unitig.kmers >= LEAST_LONG_KMERS);
+        self.add_to(length, unitig);
+    }
+
+    /// Adds one end of a unitig, given all that end on its side of the junction, itself among them. Where two copies part, each has the other as its
+    /// *partner*, with about the same depth.
+    pub fn add_end(&mut self, unitig: Coverage, branches: impl IntoIterator<Item = Coverage>) {
+        let is_as_deep = |it: &Coverage| 2 * it.mean_tenths() > unitig.mean_tenths();
+        let is_long = (LEAST_LONG_KMERS..MOST_KMERS_OF_PARTNER).contains(&unitig.kmers);
+        if is_long && branches.into_iter().filter(is_as_deep).count() > 1 {
+            self.add_to(3, unitig);
+        }
+    }
+
+    fn add_to(&mut self, histogram: usize, unitig: Coverage) {
         // Six leading bits of each depth are enough, and keep small what every node sends.
         let tenths = unitig.mean_tenths();
         let step = 1 << (u64::BITS - tenths.leading_zeros()).saturating_sub(6);
-        let length = usize::from(2 * unitig.kmers >= k as u64) + usize::from(unitig.kmers >= LEAST_LONG_KMERS);
-        self.0[length].add(tenths / step * step + step / 2, unitig.kmers);
+        self.0[histogram].add(tenths / step * step + step / 2, unitig.kmers);
     }
 
     /// Adds other unitigs of the same graph.
@@ -56,7 +75,7 @@ impl UnitigDepths {
 
     /// The number of k-mers in the graph.
     pub(crate) fn kmers(&self) -> u64 {
-        self.0.iter().map(|it| it.at_least(0)).sum()
+        self.0[..3].iter().map(|it| it.at_least(0)).sum()
     }
 
     /// The depth of one copy, in tenths, and whether a given size fits the graph. That depth is the guessed one, unless the graph or
@@ -95,6 +114,20 @@ impl UnitigDepths {
         2.0 * weight(self.of(0..2)) >= weight(self.of(2..3))
     }
 
+    /// The long unitigs that may have misled a `guessed` depth of one copy. The short ones alone would give a deeper one, and these are
+    /// thinner than that and have no partners.
+    pub(crate) fn contaminant(&self, k: usize, guessed_tenths: u64) -> Option<Contaminant> {
+        let (guessed, genome, long) = (guessed_tenths as f64 / 10.0, self.of(0..2), self.of(2..3));
+        let own = with_alleles_merged(&genome, k, genome.fullest(AMPLE_DEPTH)?);
+        let is_thinner = |depth| LEAST_RATIO_OF_PEAKS * depth < own;
+        let (peak, height) = long.peaks(|_| 1.0).into_iter().find(|it| is_thinner(it.0))?;
+        let has_partners = self.of(3..4).near(peak, |_| 1.0) >= LEAST_SHARE_WITH_PARTNERS * 2.0 * height;
+        let sum = |term: fn(f64) -> f64| long.sum(|it| if is_same_peak(it, peak) { term(it) } else { 0.0 });
+        let (kmers, occurrences) = (sum(|_| 1.0), sum(|depth| depth));
+        (self.is_cut(Some(guessed)) && is_thinner(guessed) && !has_partners)
+            .then(|| Contaminant { kmers: kmers as u64, tenths: (10.0 * occurrences / kmers).round() as u64 })
+    }
+
     fn own_depth(&self, k: usize, guessed: Option<f64>) -> Option<f64> {
         let (genome, others) =
             if self.is_cut(guessed) { (self.of(0..2), self.of(2..3)) } else { (self.of(0..3), self.of(0..0)) };
@@ -105,9 +138,9 @@ impl UnitigDepths {
             true => 4.0 * others.near(guessed, |_| 1.0) <= genome.near(guessed, |_| 1.0),
             false => could_share(&genome, k, [fullest, guessed], GREATEST_GUESSED_HETEROZYGOSITY),
         };
-        let is_of_alleles = could_share(&genome, k, [fullest, 2.0 * fullest], GREATEST_HETEROZYGOSITY);
-        let own = if is_of_alleles { 2.0 * fullest } else { fullest };
-        // Long unitigs with just half of that depth are no contaminant by chance, but what two copies do not have in common.
+        let own = with_alleles_merged(&genome, k, fullest);
+        // Long unitigs with just half of that depth are mostly what two copies do not have in common. If they are a contaminant,
+        // the guess is made again without it.
         let unshared = others.fullest(AMPLE_DEPTH).filter(|long| TWO_COPIES.contains(&(own / long)));
         let is_of_unshared = |guessed| unshared.is_some_and(|long| is_same_peak(guessed, long));
         Some(guessed.filter(|it| stands(it) || is_of_unshared(*it)).unwrap_or(own))
@@ -160,6 +193,11 @@ impl UnitigDepths {
 /// Whether two depths are too near each other to be of different numbers of copies.
 pub(crate) fn is_same_peak(one: f64, other: f64) -> bool {
     one.max(other) < LEAST_RATIO_OF_PEAKS * one.min(other)
+}
+
+/// The depth of one copy by the graph alone, given that of its fullest peak.
+fn with_alleles_merged(genome: &Depths, k: usize, fullest: f64) -> f64 {
+    if could_share(genome, k, [fullest, 2.0 * fullest], GREATEST_HETEROZYGOSITY) { 2.0 * fullest } else { fullest }
 }
 
 /// Whether the k-mers at the depth `shared` could be those that the copies at the depth `own` have in common, if they differ at

@@ -91,6 +91,7 @@ pub mod alternates;
 mod check;
 pub mod circles;
 mod clean;
+mod contaminant;
 mod coverage;
 mod depths;
 mod ends;
@@ -119,6 +120,7 @@ use thresh_dna::Kmer;
 
 pub use crate::check::UnitigDepths;
 pub use crate::clean::{CAUTIOUS_PASSES, EndKind, MOST_CLEANING_PASSES};
+pub use crate::contaminant::Contaminant;
 pub use crate::coverage::{Carrying, Coverage};
 pub use crate::ends::{UnitigEnd, UnitigId};
 pub use crate::guess::{Guess, ReadFacts};

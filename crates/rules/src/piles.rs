@@ -247,6 +247,6 @@ mod tests {
                 .spell(&mut vec![read([70, 81], 0), read(lengths, 1)], |arms| bases += arms[0].len);
             bases
         };
-        assert_eq!([[70, 81], [75, 76]].map(spelt), [0, 70]);
+        assert_eq!([[70, 81], [75, 76]].map(spelt), [0, 64], "two independent reads are spelt up to their difference");
     }
 }

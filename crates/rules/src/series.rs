@@ -14,6 +14,7 @@ use thresh_dna::GREATEST_K;
 
 use crate::check::is_same_peak;
 use crate::depths::LEAST_PEAK;
+use crate::pairs::PairRules;
 use crate::piles::{MARK_LENGTH, Piling};
 use crate::thresholds::is_thin;
 use crate::trusted::LEAST_TRUSTED_COUNT;
@@ -70,18 +71,20 @@ impl Series {
     }
 
     /// The rounds that replace the `guessed` ones, if the graph of their last has [shown](crate::UnitigDepths) another depth of one
-    /// copy. They are not checked again. Only the last differs, unless that depth calls for a quite different k.
+    /// copy, or a contaminant that has misled the guess. They are not checked again. Only the last differs, unless that depth calls for a quite different k.
     pub fn corrected(
         options: &Options,
         facts: &ReadFacts,
         guessed: &[RoundSpec],
         has_pairs: bool,
-        copy_tenths: u64,
+        &PairRules { copy_tenths, contaminant, .. }: &PairRules,
     ) -> Option<Vec<RoundSpec>> {
         let (last, earlier) = guessed.split_last()?;
         let (times, depth) = (facts.times_given() as f64, copy_tenths as f64 / 10.0);
         // Without a guess, the rounds are those for reads that are too thin to make a peak.
         let expected = last.copy_tenths.map_or(depth.min(times * LEAST_PEAK), |tenths| tenths as f64 / 10.0);
+        let depth =
+            contaminant.and_then(|it| it.depth_without(facts, last.k, depth / times)).map_or(depth, |it| times * it);
         if is_same_peak(expected, depth) || (facts.occurrences)(last.k) == 0 {
             return None;
         }

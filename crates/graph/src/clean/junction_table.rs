@@ -239,8 +239,14 @@ impl JunctionTable {
         end.has(CYCLE) || !end.has(GONE) && end.id < self.edge(at).far.id
     }
 
-    /// Adds the unitigs that this table's ends stand for.
+    /// Adds this table's ends, and the unitigs that they stand for.
     pub fn survey(&self, k: usize, survey: &mut DepthSurvey) {
+        let coverage = |at| self.edge(at).path.coverage();
+        for at in self.present(0..self.ends.len()) {
+            let is_beside = |&other: &usize| self.ends[other].has(ENTERS) == self.ends[at].has(ENTERS);
+            let all = std::iter::once(at).flat_map(|at| self.present(self.junction_of(at)));
+            survey.add_end(coverage(at), all.filter(is_beside).map(coverage));
+        }
         for at in (0..self.ends.len()).filter(|&at| self.stands_for_unitig(at)) {
             let (end, Edge { path, far }) = (&self.ends[at], self.edge(at));
             let leads_back = |other: usize| self.ends[other].id == far.id && end.faces(&self.ends[other]);

@@ -137,12 +137,11 @@ impl<'a> Layout<'a> {
                 let (verdict, (extension, _)) =
                     (own.judge(connected, routes.as_deref()), extended(extensions.get(from)));
                 let Some((at, by)) = verdict.next().map(|at| (at, connections[at])) else { continue };
-                if !setting.rules.offers_join(
-                    connected,
-                    &by,
-                    [extension.uncontested, extension.bases.len()],
-                    extension.stop,
-                ) {
+                let bases = unitigs.get(id).towards(from);
+                let tail = (bases.len() + 1 - setting.rules.k..bases.len()).map(|at| bases.base(at));
+                if !setting.rules.offers_join(connected, &by, extension.bases.len(), extension.stop, |len| {
+                    tail.chain(extension.bases.bases().take(len)).collect()
+                }) {
                     continue;
                 }
                 let (neighbour, overlap) = (by.neighbour, (-by.gap).max(0) as usize);
@@ -159,7 +158,6 @@ impl<'a> Layout<'a> {
                     let mut others = first_to_each(connections).filter(|&other| other != at);
                     others.try_for_each(|other| send(connections[other].neighbour, shared.sequence()))?;
                 }
-                let bases = unitigs.get(id).towards(from);
                 shared.append(bases, bases.len() - overlap..bases.len());
                 send(neighbour, shared.sequence())?;
             }

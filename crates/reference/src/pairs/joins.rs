@@ -166,15 +166,14 @@ impl Layout {
         let offer = |end: usize| {
             let (at, (connections, are_outward)) = (self.judge(anchors, end).next()?, &self.connections[end]);
             let (own, by) = (&ends[end].extension, connections[at]);
-            anchors
-                .rules
-                .offers_join(self.connected(anchors, end), &by, [own.uncontested, own.bases.len()], own.stop)
-                .then(|| {
-                    let source = &ends[by.source.number() as usize].extension.bases;
-                    let bases = if by.gap > 0 { &source[by.offset as usize..][..by.gap as usize] } else { &[] };
-                    let between = if are_outward[at] { bases.to_vec() } else { reverse_complement(bases) };
-                    Join { neighbour: by.neighbour.number() as usize, gap: by.gap, between }
-                })
+            let bases =
+                |len: usize| [&anchors.tail(end, anchors.rules.k - 1), &own.bases[..len.min(own.bases.len())]].concat();
+            anchors.rules.offers_join(self.connected(anchors, end), &by, own.bases.len(), own.stop, bases).then(|| {
+                let source = &ends[by.source.number() as usize].extension.bases;
+                let bases = if by.gap > 0 { &source[by.offset as usize..][..by.gap as usize] } else { &[] };
+                let between = if are_outward[at] { bases.to_vec() } else { reverse_complement(bases) };
+                Join { neighbour: by.neighbour.number() as usize, gap: by.gap, between }
+            })
         };
         let offers: Vec<Option<Join>> = (0..ends.len()).map(offer).collect();
         let (mut joins, mut refusals) = (vec![None; ends.len()], vec![None; ends.len()]);

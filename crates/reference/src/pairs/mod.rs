@@ -37,7 +37,7 @@ pub fn contigs(
     options: &Options,
     round: Option<&Rules>,
 ) -> Result<(Scaffolded, Option<DistantPairs>), Unusable> {
-    let (k, rules) = (graph.k, rules(graph, reads, options, round.and_then(|it| it.copy_tenths)));
+    let (k, rules) = (graph.k, rules(graph, reads, options, round));
     if rules.collapses {
         *graph = bubbles::merge_alleles(graph, &rules);
     }
@@ -60,18 +60,22 @@ pub fn scaffold_unitigs(
     sequences: Sequences,
     reads: &Reads,
     options: &Options,
-    copy_tenths: Option<u64>,
+    round: &Rules,
 ) -> Scaffolded {
     match reads.mate_libraries().next() {
-        Some(_) => scaffolds::add(sequences, &rules(graph, reads, options, copy_tenths), None, |_| Vec::new(), reads),
+        Some(_) => scaffolds::add(sequences, &rules(graph, reads, options, Some(round)), None, |_| Vec::new(), reads),
         None => (sequences, Vec::new()),
     }
 }
 
-/// The rules for the pairs in a graph, given the guessed depth of one copy.
-pub fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, copy_tenths: Option<u64>) -> PairRules {
-    let (k, mut survey) = (graph.k, DepthSurvey::new(copy_tenths));
+/// The rules for the pairs in a graph, given those of the round that built it.
+pub fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, round: Option<&Rules>) -> PairRules {
+    let (k, mut survey) = (graph.k, DepthSurvey::new(round.and_then(|it| it.copy_tenths)));
     graph.unitigs.iter().for_each(|unitig| unitig.add_to(&mut survey, k));
+    if round.is_some_and(|it| it.has_pairs) {
+        let ends = graph.map_ends(|unitig, _, branches| (unitig, branches));
+        ends.into_iter().for_each(|(unitig, branches)| survey.add_end(unitig, branches));
+    }
     survey.rules(&reads.options_of_short_ones(options), k, |k| reads.summary.kmers(k))
 }
 

@@ -68,6 +68,11 @@ impl DepthSurvey {
         self.add(unitig, later_gc_bases + k as u64 / 2, k);
     }
 
+    /// See [`UnitigDepths::add_end`]. Only the ends of a graph for pairs are added.
+    pub fn add_end(&mut self, unitig: Coverage, branches: impl IntoIterator<Item = Coverage>) {
+        self.depths.add_end(unitig, branches);
+    }
+
     /// Adds the survey of other unitigs of the same graph.
     pub fn merge(mut self, other: Self) -> Self {
         self.unitigs += other.unitigs;
@@ -125,6 +130,10 @@ impl DepthSurvey {
             k,
             copy_tenths,
             fits_size,
+            contaminant: self
+                .depths
+                .contaminant(k, copy_tenths)
+                .filter(|_| !fits_size && self.copy_tenths == Some(copy_tenths)),
             gc_bias: self.gc_bias(copy_tenths, is_heterozygous),
             kmers_per_read,
             is_heterozygous,

@@ -213,19 +213,21 @@ impl PairRules {
         bases == 0 || self.expects_alleles(anchor.has_alleles) && is_likely
     }
 
-    /// Whether an end offers to be joined by its [next](Verdict::next) connection. The two lengths and the `stop` are
-    /// those of its own extension. Two ends are joined if both offer, and if they [may overlap](Self::may_overlap).
+    /// Whether an end offers to be joined by its [next](Verdict::next) connection. `len` and `stop` are
+    /// those of its own extension, and `bases` gives its last k-1 bases with up to so many of that.
+    /// Two ends are joined if both offer, and if they [may overlap](Self::may_overlap).
     ///
     /// Only mates reach a far neighbour, and may have strayed. The end's own extension must then find it too, if it is long enough.
-    /// If the reads of a deep anchor disagree, and its one neighbour has one copy, it has others that were not seen. In a tandem array,
-    /// that is the anchor itself. At over three times the usual depth they need not disagree, since few reads leave an array of many units.
+    /// An anchor of over three copies whose one neighbour has one copy has others that were not seen. In a tandem array, that is the
+    /// anchor itself.
     #[inline]
     pub fn offers_join(
         &self,
         connected: ConnectedEnd,
         by: &Connection,
-        [uncontested, len]: [usize; 2],
+        len: usize,
         stop: Stop,
+        bases: impl FnOnce(usize) -> Vec<u8>,
     ) -> bool {
         let ConnectedEnd { end, anchor, connections, .. } = connected;
         let within_neighbour = len as i32 - by.gap - self.k as i32;
@@ -233,14 +235,12 @@ impl PairRules {
             && within_neighbour >= KMERS_PER_PROBE
             && !self.expects_alleles(anchor.has_alleles)
             && connections.iter().all(|it| it.source != end);
-        let reads_disagree = stop != Stop::OutOfReads || uncontested < len;
-        let depth = self.depth(anchor);
-        let has_other_copies =
-            (reads_disagree && depth.is_deep() || depth > Depth::percent(300)) && !by.depth.is_deep();
+        let has_other_copies = self.depth(anchor) > Depth::percent(300) && !by.depth.is_deep();
         self.step_back(end, anchor, by).is_some()
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere
             && !has_other_copies
+            && !self.crosses_array(by.gap, bases)
     }
 
     /// How far the neighbour of an end lies from the anchor's other end. Gives `None` if it is the anchor itself, or covers it.
@@ -255,5 +255,33 @@ impl PairRules {
     /// ones with an error.
     pub fn may_overlap(&self, mismatches: usize) -> bool {
         mismatches <= if self.collapses { MOST_ALLELES_IN_OVERLAP } else { 1 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+    use crate::pairs::DepthSurvey;
+
+    #[test]
+    fn the_unit_of_a_long_array_is_not_joined_to_its_flank_though_its_reads_agree() {
+        let rules = DepthSurvey::new(Some(100)).rules(&Options::DEFAULT, 41, |k| 101 - k as u64);
+        let ([_, end], [neighbour, _]) = (UnitigEnd::both(0), UnitigEnd::both(1));
+        let by = Connection {
+            neighbour,
+            kmers: 1500,
+            is_inexact: false,
+            offset: 0,
+            source: end,
+            gap: -40,
+            depth: Depth::ONE,
+        };
+        let offers = |copies: u64| {
+            let anchor = Coverage::new(760, 760 * 10 * copies);
+            let connected = ConnectedEnd { end, anchor, is_doubted: false, connections: &[by] };
+            rules.offers_join(connected, &by, 300, Stop::OutOfReads, |_| Vec::new())
+        };
+        assert_eq!([1, 2, 4, 12].map(offers), [true, true, false, false]);
     }
 }

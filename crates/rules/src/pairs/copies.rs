@@ -28,9 +28,16 @@ impl PairRules {
     /// Whether an anchor is stepped over because it lies between the units of a tandem array, given the first hits of its two first
     /// paths. It is passed only once if the array has two units, and the depth of those says that more surely than its own.
     /// Chance often brings three units nearer to two copies, so any more than two will do.
+    ///
+    /// A unit may be too short for an anchor. The two flanks then lie equally far away, and only its own depth can tell.
     pub fn lies_within_array(&self, anchor: Coverage, first_hits: [Option<Hit>; 2]) -> bool {
         let [Some(before), Some(after)] = first_hits else { return false };
-        anchor.kmers < self.k as u64 && before.exit == after.exit.opposite() && Depth(after.depth) > Depth::TWO
+        let is_between_flanks = before.start == after.start && after.start > 1 - self.k as i32;
+        let is_passed_again = match before.exit == after.exit.opposite() {
+            true => Depth(after.depth) > Depth::TWO,
+            false => is_between_flanks && self.depth(anchor) > Depth::percent(125),
+        };
+        anchor.kmers < self.k as u64 && is_passed_again
     }
 
     /// Whether an anchor is stepped over because its first or its final extensions have ended for these reasons.

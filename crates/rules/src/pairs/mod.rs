@@ -61,6 +61,7 @@
 
 mod alleles;
 mod anchors;
+mod arrays;
 mod connections;
 pub mod consensus;
 mod copies;
@@ -94,6 +95,7 @@ pub use self::paths::{
 pub use self::placement::{LONGEST_READ, Placement, SEARCHED_KMERS, needs_last_kmer};
 pub use self::recruit::{Recruit, SIGNATURE_BASES, Signature};
 pub use self::routes::{ROUTING_HOPS, Route, TOLD_ANCHORS};
+use crate::Contaminant;
 
 /// The thresholds by which pairs are used on one graph. They come from [`DepthSurvey::rules`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +107,8 @@ pub struct PairRules {
     pub copy_tenths: u64,
     /// Whether that count was chosen to fit a given size of the genome.
     pub fits_size: bool,
+    /// What may be a contaminant that has misled the guess.
+    pub contaminant: Option<Contaminant>,
     /// How that count varies with GC.
     pub gc_bias: GcBias,
     /// The mean number of k-mers in a read, which is at least 1.

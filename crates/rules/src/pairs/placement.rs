@@ -41,10 +41,11 @@ impl Placement {
         (self.end == other.end) & ((self.from_end == other.from_end) | (self.from_start == other.from_start))
     }
 
-    /// Whether a k-mer at this position faces the read in the same anchor.
+    /// Whether a k-mer at this position faces the read in the same copy of its anchor. In a deep one, it may lie in the next unit of a
+    /// tandem array.
     #[inline(always)]
     pub fn faces(self, position: Position) -> bool {
-        position.end == self.end.opposite()
+        (position.end == self.end.opposite()) & !position.depth.is_nearer_to_two_copies()
     }
 }
 

@@ -233,3 +233,18 @@ fn errors_that_pcr_has_duplicated_seldom_get_into_the_contigs() {
     }
     assert!(wrong < 150, "{wrong} 31-mers are wrong");
 }
+
+#[test]
+fn a_diploid_is_written_once_beside_a_contaminant_at_half_of_its_depth() {
+    for seed in 1..=2 {
+        let mut sample = Sample::new(seed);
+        let (genome, contaminant) = (sample.random(150_000), sample.random(70_000));
+        let other = sample.mutated(&genome, 130);
+        for molecule in [&genome, &other, &contaminant] {
+            sample.read(molecule, 28);
+        }
+        let (run, is_redone) = sample.assemble_and_tell("");
+        assert_near(&run, "contig_bases", genome.len() + contaminant.len(), 0.05);
+        assert!(is_redone, "the contaminant of sample {seed} has not misled the guess");
+    }
+}

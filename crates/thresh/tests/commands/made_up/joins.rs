@@ -40,7 +40,7 @@ impl Sample {
         &mut self,
         count: usize,
         apart: usize,
-        array: impl Fn(&mut Self) -> String,
+        mut array: impl FnMut(&mut Self) -> String,
     ) -> (String, Vec<[usize; 2]>) {
         let (mut genome, mut probes) = (self.random(apart), Vec::new());
         for _ in 0..count {
@@ -116,15 +116,27 @@ fn a_small_circle_that_long_reads_join_to_a_chromosome_is_linear_in_the_referenc
     assert_eq!(sample.sandbox.read("out/contigs.tsv"), sample.sandbox.read("expected/contigs.tsv"));
 }
 
-#[test]
-fn three_units_that_are_too_short_for_anchors_are_mostly_not_written_as_two() {
-    let mut sample = Sample::new(1);
-    let (genome, probes) = sample.with_arrays(40, 2500, |it| it.random(180).repeat(3));
-    sample.read(&genome, 80);
-    sample.assemble_like_reference("");
+fn assert_three_short_units_lose_none(seed: u64, units: std::ops::Range<usize>, coverage: usize) {
+    let mut sample = Sample::new(seed);
+    let mut lengths = units.step_by(3).cycle();
+    let (genome, probes) = sample.with_arrays(80, 2500, |it| it.random(lengths.next().unwrap()).repeat(3));
+    sample.read(&genome, coverage);
+    sample.assemble_seed(seed, "");
     let errors = sample.errors_of_distance(&genome, &probes);
-    // That any are is open: see `journal/bugs/deeply-read-array-of-short-units-loses-a-copy.md`.
-    assert!(errors.iter().filter(|&&it| it > 0).count() < 10, "{errors:?}");
+    assert!(errors.iter().all(|&it| it == 0), "arrays have lost bases: {errors:?}");
+}
+
+#[test]
+fn arrays_whose_units_are_too_short_for_anchors_lose_none() {
+    assert_three_short_units_lose_none(1, 180..181, 80);
+    assert_three_short_units_lose_none(2, 60..200, 40);
+}
+
+/// This is open: see `journal/bugs/deeply-read-array-of-short-units-loses-a-copy.md`.
+#[test]
+#[should_panic = "arrays have lost bases"]
+fn a_thinly_read_array_of_short_units_is_expected_to_lose_one() {
+    assert_three_short_units_lose_none(3, 60..200, 20);
 }
 
 #[test]
