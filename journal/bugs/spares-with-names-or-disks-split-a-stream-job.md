@@ -17,5 +17,4 @@
 
 **Cost.** A job of `--peers` with an open stream or `--serve` needs `--gone` if most of it was killed, and comes back on other hosts.
 
-**What stays open.** Spares that also have the old host names look like a restart, and can still split the job. Ctrl-C notes nothing, so a job that it ended needs `--gone` under new host names.
-`stop`, and success with `--keep-state`, do note the end.
+**What stays open.** Spares that also have the old host names look like a restart, and can still split the job.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use thresh_cluster::{Client, Config, Disk, Keeping, Node, Outcome, Platform, SavedJob, Startup};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
 
 use crate::client::pipes::Pipes;
@@ -21,7 +21,7 @@ use crate::exit::Transient;
 use crate::machine;
 use crate::memory::{self, AllocatorTuning};
 use crate::record::{Launcher, NodeDisk};
-use crate::termination::{Postponement, terminate};
+use crate::termination::{Postponement, end_by};
 
 /// A job's pause begins only once its nodes have found a leader and have gathered. So the client of a node's pipes waits this
 /// much longer than the pause limit, and leaves it to the job to give up.
@@ -147,27 +147,39 @@ pub async fn run_on(
     let platform = Platform::new(endpoint.clone(), disk, Arc::new(Threads));
     let link_readers = Some(machine::runtime(config.threads)?.handle().clone());
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), link_readers, ..platform });
-    let (node_id, startup) = (config.node, Startup::new(config));
+    let (node_id, is_peer, startup) = (config.node, config.spec.own_inputs, Startup::new(config));
     let work = async {
         let node = startup.run(platform).await.map_err(|error| cannot_start(folder, error))?;
         on_start(&node);
-        let postponement = Postponement::begin();
+        let postponement = Postponement::begin(if is_peer { &[libc::SIGINT, libc::SIGHUP] } else { &[] });
+        let _note = NoteOfEnd(node.clone());
         let leave = async {
-            postponement.await_signal().await;
-            node.leave().await;
+            let signal = postponement.await_signal().await;
+            if signal == libc::SIGTERM {
+                node.leave().await;
+                tracing::info!("node {node_id} leaves the job at SIGTERM, and keeps its state");
+            }
+            node.note_end().await;
+            signal
         };
         let outcome = tokio::select! {
             outcome = node.run(|outcome| on_end(&node, outcome)) => outcome,
-            () = leave => {
-                tracing::info!("node {node_id} leaves the job at SIGTERM, and keeps its state");
-                terminate()
-            }
+            signal = leave => end_by(signal),
         };
         Ok((node, outcome))
     };
     tokio::select! {
         ended = work => ended,
         Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(startup.clone().accept(stream)))) => Err(error.into()),
+    }
+}
+
+/// Has the node note its end if the caller gives it up, as it does when a pipe has failed.
+struct NoteOfEnd(Arc<Node>);
+
+impl Drop for NoteOfEnd {
+    fn drop(&mut self) {
+        tokio::task::block_in_place(|| Handle::current().block_on(self.0.note_end()));
     }
 }
 

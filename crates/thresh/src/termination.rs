@@ -1,40 +1,49 @@
-//! Postpones SIGTERM, so that a node can first [hand over](thresh_cluster::Node::leave) what only it has.
+//! Postpones the signals that end a node, so that it can first [hand over](thresh_cluster::Node::leave) what only it has, or
+//! [note its end](thresh_cluster::Node::note_end).
 //!
-//! The process still ends by that signal, and keeps its state. A second one ends it at once.
+//! The process still ends by that signal, and keeps its state. A second one of its kind ends it at once.
 
 use std::io::{self, BufRead, Read};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
+
+use libc::{c_int, sighandler_t};
 
 const POLL: Duration = Duration::from_millis(100);
 
-static IS_PENDING: AtomicBool = AtomicBool::new(false);
+/// The first signal that has come, or 0.
+static PENDING: AtomicI32 = AtomicI32::new(0);
 
-/// SIGTERM takes effect once this is dropped. It holds what the signal did before.
-pub struct Postponement(libc::sighandler_t);
+/// The signals take effect once this is dropped. It holds what each did before.
+pub struct Postponement(Vec<(c_int, sighandler_t)>);
 
 impl Postponement {
-    pub fn begin() -> Self {
-        Self(set_handler(note as extern "C" fn(libc::c_int) as libc::sighandler_t))
+    /// Postpones SIGTERM, and those of the `others` that the process has not been told to ignore, as by `nohup`.
+    pub fn begin(others: &[c_int]) -> Self {
+        let signals = others.iter().copied().filter(|&it| !is_ignored(it)).chain([libc::SIGTERM]);
+        Self(signals.map(|it| (it, set_handler(it, note as extern "C" fn(c_int) as sighandler_t))).collect())
     }
 
-    pub async fn await_signal(&self) {
-        while !IS_PENDING.load(Relaxed) {
-            tokio::time::sleep(POLL).await;
+    pub async fn await_signal(&self) -> c_int {
+        loop {
+            match pending() {
+                Some(signal) => return signal,
+                None => tokio::time::sleep(POLL).await,
+            }
         }
     }
 }
 
 impl Drop for Postponement {
     fn drop(&mut self) {
-        set_handler(self.0);
-        if IS_PENDING.load(Relaxed) {
-            terminate();
+        self.0.iter().for_each(|&(signal, handler)| _ = set_handler(signal, handler));
+        if let Some(signal) = pending() {
+            end_by(signal);
         }
     }
 }
 
-/// A pipe that never shows its end if the process has got SIGTERM, or does within a moment. The program that feeds it has
+/// A pipe that never shows its end if the process has got such a signal, or does within a moment. The program that feeds it has
 /// then most likely got that too, so the end of the pipe says nothing about the end of its reads.
 pub struct WatchedPipe<R> {
     reader: R,
@@ -53,7 +62,7 @@ impl<R: BufRead> BufRead for WatchedPipe<R> {
         let is_end = bytes.as_ref().map_or_else(|error| error.kind() == io::ErrorKind::BrokenPipe, |it| it.is_empty());
         if is_end && !std::mem::replace(&mut self.has_ended, true) {
             std::thread::sleep(POLL);
-            while IS_PENDING.load(Relaxed) {
+            while pending().is_some() {
                 std::thread::park();
             }
         }
@@ -71,19 +80,35 @@ impl<R: BufRead> Read for WatchedPipe<R> {
     }
 }
 
-pub fn terminate() -> ! {
+pub fn end_by(signal: c_int) -> ! {
     // SAFETY: it only sends a signal.
-    unsafe { libc::raise(libc::SIGTERM) };
+    unsafe { libc::raise(signal) };
     // The first process of a container ignores that.
-    std::process::exit(128 + libc::SIGTERM)
+    std::process::exit(128 + signal)
 }
 
-extern "C" fn note(_: libc::c_int) {
-    IS_PENDING.store(true, Relaxed);
-    set_handler(libc::SIG_DFL);
+fn pending() -> Option<c_int> {
+    Some(PENDING.load(Relaxed)).filter(|&it| it != 0)
 }
 
-fn set_handler(handler: libc::sighandler_t) -> libc::sighandler_t {
+extern "C" fn note(signal: c_int) {
+    set_handler(signal, libc::SIG_DFL);
+    // Ctrl-C cuts a hand-over short. SIGHUP does not, since it often follows SIGTERM at a shutdown.
+    if PENDING.compare_exchange(0, signal, Relaxed, Relaxed).is_err() && signal == libc::SIGINT {
+        // SAFETY: a handler may send a signal.
+        unsafe { libc::raise(signal) };
+    }
+}
+
+fn is_ignored(signal: c_int) -> bool {
+    // SAFETY: zeros are a valid `sigaction`, and without a new action the call only fills in the present one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+fn set_handler(signal: c_int, handler: sighandler_t) -> sighandler_t {
     // SAFETY: the handlers are the process's earlier one, the default, and `note`, which does only what a handler may.
-    unsafe { libc::signal(libc::SIGTERM, handler) }
+    unsafe { libc::signal(signal, handler) }
 }

@@ -191,8 +191,10 @@ impl ManifestFile {
 
     /// Notes that this process ends, so that one which comes with its folder on another host need not fear that it lives on.
     pub async fn note_leaving(self: &Arc<Self>, incarnation: u64) {
-        self.leaver.get_or_init(|| incarnation);
-        self.write_note().await;
+        let is_listed = |it: &JobManifest| it.arguments.processes.values().any(|it| it.incarnation == incarnation);
+        if self.leaver.set(incarnation).is_ok() && self.inspect(is_listed) == Some(true) {
+            self.write_note().await;
+        }
     }
 
     /// It waits for a write that is under way.

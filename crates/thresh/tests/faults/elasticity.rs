@@ -244,11 +244,20 @@ fn neither_the_addresses_nor_the_folders_of_most_hosts_show_that_those_are_dead(
 
 #[test]
 fn peers_that_have_all_left_resume_an_open_stream_on_other_hosts() {
+    resume_on_other_hosts_after(Signal::TERM);
+}
+
+#[test]
+fn peers_that_were_interrupted_resume_an_open_stream_on_other_hosts() {
+    [Signal::INT, Signal::HUP].into_iter().for_each(resume_on_other_hosts_after);
+}
+
+fn resume_on_other_hosts_after(signal: Signal) {
     let mut job = Setup::nodes(3).run();
     job.half_saved();
-    job.all().for_each(|node| job.node(node).signal(Signal::TERM));
+    job.all().for_each(|node| job.node(node).signal(signal));
     eventually("all have left", || job.all().all(|node| job.node(node).exit().is_some()).then_some(()));
-    job.take_exits();
+    job.take_exits().iter().for_each(|(_, exit, _)| assert_eq!(exit.signal(), Some(signal.as_raw())));
     job.setup.hosts = vec![3, 4, 5];
     job.all().for_each(|node| job.move_node(node));
     job.start_all();

@@ -27,8 +27,14 @@ impl Process {
     pub fn start(command: &mut Command, log: &Path) -> Self {
         let output = File::options().append(true).create(true).open(log).unwrap();
         command.stdin(Stdio::piped()).stdout(output.try_clone().unwrap()).stderr(output);
-        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        // SAFETY: the closure makes only system calls, and neither allocates nor takes a lock.
+        unsafe {
+            command.pre_exec(|| {
+                // Tests that run in the background ignore these, and the process would inherit that.
+                [libc::SIGINT, libc::SIGHUP].into_iter().for_each(|it| _ = libc::signal(it, libc::SIG_DFL));
+                Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+            })
+        };
         Self { child: command.spawn().unwrap(), log: log.to_owned() }
     }
 

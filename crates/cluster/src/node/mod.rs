@@ -1,5 +1,7 @@
 //! A node: its parts put together, and the answers that it gives.
 
+mod leaving;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 use thresh_transport::Stream;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::config::Config;
 use crate::control::coordinator::Event;
@@ -32,15 +34,13 @@ use crate::out;
 use crate::platform::Platform;
 use crate::protocol::encoding::ResponseEncoder;
 use crate::protocol::job_state::{Outcome, STOPPED};
-use crate::protocol::messages::{GATHERING, LATELY, Phase, Report, State, heartbeat_interval};
+use crate::protocol::messages::{GATHERING, State};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
-use crate::protocol::view::View;
 use crate::protocol::{Durability, Purpose, Request, Response, ScanId};
 use crate::provenance::ReadLane;
 use crate::rpc::{self, CALL_LIMIT, Caller, RpcClient};
 use crate::source::{BatchId, BatchVersion, Source, SourceChecksum, SourceId};
-use crate::stopwatch::unless_still;
 use crate::store::Store;
 use crate::store::submit::SubmitHandler;
 
@@ -49,8 +49,6 @@ const SUBMIT_WAIT: Duration = Duration::from_millis(500);
 /// After the end, voters stay up to this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
-/// A node that is leaving waits this long to hand over its reads, and longer only while that advances.
-const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
 /// A node looks this often for files that have been deleted from its folder.
 const FOLDER_CHECK: Duration = Duration::from_secs(10);
 /// No stream may have more batches, because the inventory of batches has a bit for each.
@@ -248,58 +246,6 @@ impl Node {
         }
     }
 
-    /// Has the team take over whatever only this node has, while [`Node::run`] runs. The process should end once this returns.
-    ///
-    /// The leader makes the node a supplier for one epoch. Then it gives its place and its vote to others if it can,
-    /// since its host may fall silent at any moment. Whatever no team has taken, it gives to any node that stays.
-    pub async fn leave(&self) {
-        let (Follower { config, progress, contact, job_update, .. }, began) = (&*self.follower, Instant::now());
-        progress.ask_to_leave();
-        let (mut done, grace) = (None, 8 * heartbeat_interval(config.spec.peers.len()));
-        let mut is_awaited = || {
-            let (update, contact, report) = (job_update.borrow(), *contact.borrow(), progress.report());
-            let View { epoch, absent, suppliers, .. } = &update.view;
-            let is_done = suppliers.contains(&config.node) && report.epoch == *epoch && report.has_handed_over;
-            let has_heirs = absent.len() + suppliers.len() < config.spec.peers.len();
-            let is_fit = |node| !absent.contains(&node) && !suppliers.contains(&node);
-            let is_needed =
-                update.admitted || update.manifest().is_some_and(|it| report.may_owe_file(config.node, &it, is_fit));
-            let has_waited = (is_done || !is_needed) && done.get_or_insert_with(Instant::now).elapsed() > grace;
-            (is_needed || update.voters.contains(&config.node)) && !contact.has_ended && has_heirs && !has_waited
-        };
-        // A team that breaks down as soon as it begins has brought no progress, however often that happens.
-        let is_at_work = || {
-            let has_begun = |it: Report| it.state == State::Working && it.phase != Phase::START;
-            self.context.traffic.calls.is_any_open() || progress.is_advancing() && has_begun(progress.report())
-        };
-        let (mut deadline, mut was_idle, mut sent) = (began + TIME_TO_LEAVE, began, self.context.traffic.bytes().0);
-        while is_awaited() && (Instant::now() < deadline || is_at_work()) {
-            if !is_at_work() {
-                was_idle = Instant::now();
-            }
-            if std::mem::replace(&mut sent, self.context.traffic.bytes().0) < sent || was_idle.elapsed() > LATELY {
-                deadline = Instant::now() + TIME_TO_LEAVE;
-            }
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        self.copier.hand_over(self.context.clone(), deadline).await;
-        // What a cleaner has deleted since the last look would go with the process.
-        let NodeContext { store, manifest, .. } = &*self.context;
-        if !contact.borrow().has_ended {
-            let _ =
-                unless_still(2 * LINGER, || store.activity(), store.restore_folder(manifest.clone().restore())).await;
-        }
-        self.note_leaving().await;
-    }
-
-    /// A launcher knows by itself that the last run has ended.
-    async fn note_leaving(&self) {
-        let Follower { config, manifest, .. } = &*self.follower;
-        if config.spec.own_inputs {
-            let _ = timeout(LINGER, manifest.note_leaving(config.incarnation)).await;
-        }
-    }
-
     /// Acts on the job's outcome, tells others of it, and gives this node's own.
     async fn end(&self, mut outcome: Outcome, on_end: impl FnOnce(&Outcome) -> bool) -> Outcome {
         let (config, peers) = (&self.context.config, &self.context.config.spec.peers);
@@ -323,10 +269,7 @@ impl Node {
         let has_clients = config.spec.serve || self.context.sources().iter().any(Source::is_stream);
         // A node that has given up by itself has no end to tell. If it stayed, the others might publish before its exit.
         let has_given_up = matches!(outcome, Outcome::Failed(_)) && last.outcome.is_none();
-        let is_kept = config.spec.keep_state && matches!(outcome, Outcome::Published(_));
-        if is_stopped || is_kept || matches!(outcome, Outcome::Failed(_)) {
-            self.note_leaving().await;
-        }
+        self.note_end().await;
         if has_given_up && config.spec.own_inputs && !self.follower.contact.borrow().knows_of_crash {
             let _ = timeout(LINGER, self.follower.manifest.note_loss_of_touch()).await;
         }

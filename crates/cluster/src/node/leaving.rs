@@ -1,0 +1,71 @@
+//! What a node does for its job before its process ends.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+
+use super::{LINGER, Node};
+use crate::control::follower::Follower;
+use crate::job::context::NodeContext;
+use crate::protocol::messages::{LATELY, Phase, Report, State, heartbeat_interval};
+use crate::protocol::view::View;
+use crate::stopwatch::unless_still;
+
+/// A node that is leaving waits this long to hand over its reads, and longer only while that advances.
+const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Has the team take over whatever only this node has, while [`Node::run`] runs. The process should end once this returns.
+    ///
+    /// The leader makes the node a supplier for one epoch. Then it gives its place and its vote to others if it can,
+    /// since its host may fall silent at any moment. Whatever no team has taken, it gives to any node that stays.
+    pub async fn leave(&self) {
+        let (Follower { config, progress, contact, job_update, .. }, began) = (&*self.follower, Instant::now());
+        progress.ask_to_leave();
+        let (mut done, grace) = (None, 8 * heartbeat_interval(config.spec.peers.len()));
+        let mut is_awaited = || {
+            let (update, contact, report) = (job_update.borrow(), *contact.borrow(), progress.report());
+            let View { epoch, absent, suppliers, .. } = &update.view;
+            let is_done = suppliers.contains(&config.node) && report.epoch == *epoch && report.has_handed_over;
+            let has_heirs = absent.len() + suppliers.len() < config.spec.peers.len();
+            let is_fit = |node| !absent.contains(&node) && !suppliers.contains(&node);
+            let is_needed =
+                update.admitted || update.manifest().is_some_and(|it| report.may_owe_file(config.node, &it, is_fit));
+            let has_waited = (is_done || !is_needed) && done.get_or_insert_with(Instant::now).elapsed() > grace;
+            (is_needed || update.voters.contains(&config.node)) && !contact.has_ended && has_heirs && !has_waited
+        };
+        // A team that breaks down as soon as it begins has brought no progress, however often that happens.
+        let is_at_work = || {
+            let has_begun = |it: Report| it.state == State::Working && it.phase != Phase::START;
+            self.context.traffic.calls.is_any_open() || progress.is_advancing() && has_begun(progress.report())
+        };
+        let (mut deadline, mut was_idle, mut sent) = (began + TIME_TO_LEAVE, began, self.context.traffic.bytes().0);
+        while is_awaited() && (Instant::now() < deadline || is_at_work()) {
+            if !is_at_work() {
+                was_idle = Instant::now();
+            }
+            if std::mem::replace(&mut sent, self.context.traffic.bytes().0) < sent || was_idle.elapsed() > LATELY {
+                deadline = Instant::now() + TIME_TO_LEAVE;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        self.copier.hand_over(self.context.clone(), deadline).await;
+        // What a cleaner has deleted since the last look would go with the process.
+        let NodeContext { store, manifest, .. } = &*self.context;
+        if !contact.borrow().has_ended {
+            let _ =
+                unless_still(2 * LINGER, || store.activity(), store.restore_folder(manifest.clone().restore())).await;
+        }
+        self.note_end().await;
+    }
+
+    /// Notes in the node's folder that this process ends, so that the folder may move to any host. Only the first call writes.
+    ///
+    /// It does nothing under a launcher, which knows by itself that the last run has ended.
+    pub async fn note_end(&self) {
+        let Follower { config, manifest, .. } = &*self.follower;
+        if config.spec.own_inputs {
+            let _ = timeout(LINGER, manifest.note_leaving(config.incarnation)).await;
+        }
+    }
+}
