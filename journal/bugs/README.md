@@ -244,6 +244,7 @@ not in this repository, since the tests have taken their place.
 - [Interleaved spots were paired with their index reads](interleaved-spots-are-paired-with-their-index-reads.md)
 - [An interrupted evaluation lent its reads to the next sample](interrupted-evaluation-lends-its-reads-to-the-next-sample.md)
 - [An interrupted evaluation of paired files was not resumed once they were gone](interrupted-evaluation-of-paired-files-is-not-resumed.md)
+- [After Ctrl-C, a job with a stream needed `--gone` under new host names](interrupted-job-needs-gone-under-new-host-names.md)
 - [A job asked for the rest of a closed stream when the node of a pipe stayed away](job-asks-for-reads-when-the-node-of-a-pipe-is-away.md)
 - [A job ended before it had restored the copies of its kept reads](job-ends-before-it-has-restored-the-copies-of-kept-reads.md)
 - [A job's folder of another owner was passed over](job-folder-of-another-owner-is-passed-over.md)
@@ -579,6 +580,7 @@ not in this repository, since the tests have taken their place.
 - [A sound node was left out for two others that came back during the check of its links](sound-node-is-blamed-for-nodes-that-return-during-a-check.md)
 - [The sound partner of a sick node was left out](sound-partner-of-a-sick-node-is-left-out.md)
 - [Spare folders hid acknowledged reads for good, or were not taken](spare-folders-hide-acknowledged-reads-for-good.md)
+- [Spares and one dead host split a job with a stream](spares-and-one-dead-host-split-a-stream-job.md)
 - [Spares with the names or the disks of cut-off hosts split a job with a stream](spares-with-names-or-disks-split-a-stream-job.md)
 - [`srun --mem` was ignored](srun-by-itself-ignores-mem.md)
 - [Under srun, a success deleted the folder that the job could not read](srun-deletes-the-folder-that-it-could-not-read.md)

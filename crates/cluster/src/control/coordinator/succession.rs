@@ -196,16 +196,17 @@ fn have_no_rival(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usi
         it.report.job.map_or(it.hello.past == Past::None || was_in_met_team, |job| job == manifest.job)
             && !teams.iter().any(has_had_another)
     };
-    let are_all_heard = unaccounted_for(roster).is_empty() && unread_folders(roster, manifest).is_none();
-    let unconfirmed = unconfirmed_replacements(roster, manifest);
+    let are_all_heard = is_no_process_elsewhere(roster, manifest) && unread_folders(roster, manifest).is_none();
     let has_moved_on = |epoch, it: &Follower| epoch < it.report.epoch && it.report.epoch == manifest.view.epoch;
     are_most_by_epoch(roster, manifest, |epoch, node| match roster.followers.get(&node) {
-        Some(it) => {
-            (is_member(node) || has_moved_on(epoch, it))
-                && (are_all_heard && !unconfirmed.contains(&node) || is_witness(node, it))
-        }
+        Some(it) => (is_member(node) || has_moved_on(epoch, it)) && (are_all_heard || is_witness(node, it)),
         None => are_all_heard,
     }) && remembers_streams(roster, manifest, is_member)
+}
+
+/// Whether every node is heard or said to be gone, and the processes that have been replaced cannot go on by themselves.
+fn is_no_process_elsewhere(roster: &Roster, manifest: &JobManifest) -> bool {
+    unaccounted_for(roster).is_empty() && unconfirmed_replacements(roster, manifest).is_empty()
 }
 
 /// The nodes that have new processes, while those that they replace [may only be cut off](Roster::unconfirmed_predecessor).
@@ -221,12 +222,13 @@ pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) 
 
 /// Says so if every node is heard, but the job cannot count on some of them.
 pub(super) fn doubt_of_replacements(roster: &Roster, manifest: &JobManifest) -> Option<String> {
-    let nodes = runs_of(unconfirmed_replacements(roster, manifest).into_iter().map(|node| node as u64)).join(",");
+    let replaced = unconfirmed_replacements(roster, manifest);
+    let (nodes, gone) = (as_ranks(replaced.clone()), as_ranks(replaced.into_iter().chain(roster.unheard_nodes())));
     (!nodes.is_empty() && unaccounted_for(roster).is_empty()).then(|| {
         format!(
             "nodes {nodes} have come elsewhere, so most of the team may be going on, or know more of \
              this job; bring back their hosts; or make sure that their earlier processes are not running, since \
-             the job would otherwise split, and start any node again with --gone {nodes}"
+             the job would otherwise split, and start any node again with --gone {gone}"
         )
     })
 }
@@ -235,10 +237,9 @@ pub(super) fn doubt_of_replacements(roster: &Roster, manifest: &JobManifest) -> 
 /// The addresses of some nodes are `refusing` connections.
 pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool {
     let (manifest, knows) = (roster.manifest(), |node| roster.followers.get(&node).is_some_and(|it| it.knows_of_stop));
-    let are_all_heard = unaccounted_for(roster).is_empty() && unconfirmed_replacements(roster, manifest).is_empty();
     if (0..roster.nodes()).any(|node| may_predecessor_publish(roster, node)) {
         false
-    } else if are_all_heard && roster.followers.values().all(|it| it.knows_of_stop) {
+    } else if is_no_process_elsewhere(roster, manifest) && roster.followers.values().all(|it| it.knows_of_stop) {
         true
     } else if manifest.job == 0 {
         // Nodes that have lost their disks cannot know whether the others run the job already.
@@ -368,12 +369,17 @@ fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     (!nodes.is_empty() && (may_forget || lacks_both)).then(|| format!("nodes {} {UNREAD}", list_numbers(nodes)))
 }
 
-/// Says how to get past the want of nodes that [`may_go_on`] has found.
+/// Lists nodes as `--gone` takes them.
+fn as_ranks(nodes: impl IntoIterator<Item = usize>) -> String {
+    runs_of(BTreeSet::from_iter(nodes).into_iter().map(|node| node as u64)).join(",")
+}
+
+/// Says how to get past the want of nodes that [`right_to_go_on`] has found.
 pub(super) fn way_out(roster: &Roster) -> String {
     if unaccounted_for(roster).is_empty() {
         return "repair or reconnect them".to_owned();
     }
-    let unheard = runs_of(roster.unheard_nodes().into_iter().map(|node| node as u64)).join(",");
+    let unheard = as_ranks(roster.unheard_nodes());
     format!(
         "reconnect them; or make sure that they are not running, since the job would otherwise split, and then \
          start them, with empty folders if theirs are lost, or start the others again with --gone {unheard}"

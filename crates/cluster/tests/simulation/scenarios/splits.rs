@@ -2,7 +2,7 @@
 
 use thresh_cluster::Status;
 
-use super::elasticity::reading;
+use super::elasticity::{half_saved, reading};
 use crate::disk::Ailment;
 use crate::entropy::{millis, one_in, pick};
 use crate::network::{Port, Trouble};
@@ -68,6 +68,26 @@ pub fn an_empty_disk_makes_no_majority_of_a_team_that_has_gone_on() -> Script {
     assert_form_no_team(&mut job, &[0, 1, 2]);
     job.heal();
     job.start_crashed();
+    job
+}
+
+/// The two that have spares may have gone on, first with the node that has lost its disk, and then without it.
+pub fn an_empty_disk_makes_no_majority_beside_spares_for_hosts_that_may_go_on() -> Script {
+    let mut job = half_saved(5, |it| it.spec.own_inputs = true);
+    job.partition(&[0, 1]);
+    await_work(&mut job, &[2, 3, 4], 1);
+    let disks = [2, 3].map(|node| (node, job.copy_of_disk(node)));
+    job.destroy(2..5);
+    (2..4).for_each(|node| job.network().move_port(node));
+    job.heal();
+    let (gone, advice) = pick(&[(&[][..], "--gone 2-3"), (&[4], "--gone 2-4")]);
+    job.start_without(job.others(gone), gone);
+    assert_form_no_team(&mut job, &[0, 1, 2, 3]);
+    job.wait_until("it asks for the user's word", |job| job.is_paused_saying(advice));
+    job.kill(2..4);
+    disks.into_iter().for_each(|(node, disk)| job.replace_disk(node, disk));
+    job.start_without(2..4, &[&[2, 3], gone].concat());
+    job.await_whole_team();
     job
 }
 
