@@ -53,4 +53,22 @@ A contaminant at half or a quarter of the depth can make haplotypes pass for sub
 | Written twice, of 60 heterozygous samples with a contaminant | 0 | 4 | 1 |
 | Collapsed, of 130 uneven tetraploids, 30 of them with a contaminant | 28 | 9 | 9 |
 
-These samples were used in choosing the rule.
+These samples were used in choosing the rule. The last column was measured with the factor of 1.5, and the nine samples that it seemed to bear on were run again without. So were those of the first table.
+
+## Fresh samples
+
+| | `4f0f696` | `a13c4aef` | Now |
+|---|---|---|---|
+| Written twice, of 60 heterozygous samples with a contaminant | 4 | 7 | 0 |
+| Collapsed, of 100 uneven tetraploids | 11 | 5 | 5 |
+
+Each cell below has `4d8eec97` and then the final rules. All four sets of 48 awkward samples hold with both. The first had shown the regression, and the others are fresh.
+
+| Seed | Lost k-mers in a million | Lost alleles | Wrong k-mers | Right sizes | Right contigs | NG50 |
+|---|---|---|---|---|---|---|
+| 270213 | 16, 20 | 122, 122 | 118, 117 | 47, 47 | 48, 48 | 49,147, 48,984 |
+| 91801 | 3, 3 | 163, 174 | 212, 211 | 43, 44 | 47, 47 | 39,794, 38,457 |
+| 91802 | 14, 15 | 219, 220 | 116, 114 | 44, 45 | 48, 48 | 46,585, 45,675 |
+| 91803 | 2, 3 | 106, 125 | 166, 156 | 46, 48 | 48, 47 | 49,168, 46,268 |
+
+All ten ordinary samples hold on those three fresh seeds. `4d8eec97` was run on the first, where nine hold. Their auNG differs by under 1%.

@@ -20,5 +20,20 @@
 
 **Cost.** Such a sample has true k-mers that were read twice only where they are carried or bridge a gap.
 
-**Still open.** The even library has not met its goal: three samples fell from 3.9 cuts to 2.2, and what is left was not traced. A heterozygous PCR library keeps the threshold of 2.
-The patchy one covers a point less. Most of that is in short anchors that are too thin to be written alone, and writing them quadruples the cuts of wheat with deep families.
+**A third cause.** A pile counted two duplicates of PCR as one only if they were equal. One misread base let them confirm the error that they share. Reads of one strand that begin and end at the same places now count once.
+`duplicates_do_not_confirm_each_other_though_one_is_misread` asks the rule itself.
+
+| Ten further samples each | Now | `a13c4aef` | `4f0f696` |
+|---|---|---|---|
+| Patchy | 89.8 / 6,111 / 17.5 | 89.8 / 5,479 / 20.6 | 90.6 / 6,713 / 28.3 |
+| Its misjoins, and those with 5 kb on both sides | 33, 5 | 28, 4 | 11, 0 |
+| Even | 96.0 / 16,360 / 2.3 | 96.0 / 16,330 / 2.3 | 96.0 / 16,302 / 1.0 |
+
+| Tried on four samples | What it gave |
+|---|---|
+| Overlapping mates count once in a pile too | No change in the even library |
+| A lone short anchor needs 60% of the depth for 88%, and 40% for 60% | Patchy covers 0.3 points more, of the 0.5 that it lacks |
+| The threshold of 2 again | Patchy covers no more, with 26 cuts for 21 |
+
+**Still open.** The even library has not met its goal. Of nine cuts that were traced, four are wrong bases within 60 of an anchor's open end, and five lie in repeats. A heterozygous PCR library keeps the threshold of 2.
+The patchy one has three times as many misjoins as with `4f0f696`, which were not traced, and covers a point less. Most of that is in short anchors that are too thin to be written alone, and writing them quadruples the cuts of wheat with deep families.

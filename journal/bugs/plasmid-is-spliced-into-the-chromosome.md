@@ -17,4 +17,6 @@
 
 **What has no fix.** A chromosome A R C with a circle B R of the same depth, and a chromosome A R B R C, give each fragment that is shorter than R with the same chance. The second is a retrotransposon between its terminal repeats, and far more common. Only joining neither would always be right.
 
+**That was tried.** The script then holds. But 10 Mb of *A. lyrata* lose 16% of their auNGA, and inbred `plant` 3%, with no cut less in either. So loops are still passed.
+
 [The script](../../tests/known/genomes/plasmid-is-spliced-into-the-chromosome.py) is expected to fail.
