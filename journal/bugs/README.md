@@ -648,6 +648,7 @@ not in this repository, since the tests have taken their place.
 - [A thin link is blamed for half of what it costs, so its test fails on a crowded machine](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
 - [Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
+- [A thinly read hexaploid beside a contaminant gets far shorter contigs than from `4d8eec97` (open)](thin-hexaploid-beside-a-contaminant-gets-short-contigs.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
 - [Thin DNA that resembles a deep plasmid was partly lost](thin-relative-of-a-plasmid-loses-more.md)
 - [Part of a stretch at 6x was lost in a polyploid (open in part)](thin-stretches-are-still-partly-lost.md)
