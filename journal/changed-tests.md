@@ -104,3 +104,4 @@ A model that wrote none of the changes read each change of an existing test sinc
 | The finder's `replacement-after-sigterm` | 80 s for each step, not for all | Accepted, though it allows more time. That limit was no promise, and only ended the script without a verdict. Faults, load and verdict are the same |
 
 Seed 52007292 has since got its expected failure.
+The two scenarios of sick hosts [have their strict form back](bugs/lossy-hosts-connection-is-renewed-in-vain.md).

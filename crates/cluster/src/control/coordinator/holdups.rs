@@ -3,6 +3,7 @@
 //! A node's *debt* grows while it is [blamed](super::blame) for more than a tolerated part of the team's time, and shrinks
 //! otherwise. A debt that comes from the links to a single host shows only that the connection between the two is slow.
 //! It may then grow twice as high, which gives the other links time to tell the two apart, and they first get a new connection.
+//! Heartbeats have connections of their own. So none is renewed for a debtor whose host delays those too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
@@ -138,7 +139,7 @@ impl Holdups {
             else {
                 return Vec::new();
             };
-            if self.reconnected.insert(link(worst, partner)) {
+            if !roster.delays_heartbeats(worst) && self.reconnected.insert(link(worst, partner)) {
                 self.accounts.values_mut().for_each(|account| account.debt /= 2.0);
                 let [one, other] = [worst, partner].map(|node| roster.host_of(node));
                 return vec![Order::Rebuild(format!("the connection between {one} and {other} is slow"))];

@@ -13,6 +13,9 @@ use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process, Touche
 use crate::protocol::messages::{Effort, Heartbeat, Hello, Past, Phase, Report, State, heartbeat_interval};
 use crate::source::{Declared, SourceKind, hash_of, list_numbers};
 
+/// TCP sends a lost packet again after this time at the earliest, if no other follows it.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
 /// A longer gap between events means that the leader itself did not run. That time is held against nobody.
 const OWN_STALL: Duration = Duration::from_millis(500);
 
@@ -29,6 +32,8 @@ pub(super) struct Follower {
     /// Why its inputs do not fit the job, if they do not. It is told at its next heartbeat.
     pub misfit: Option<String>,
     heartbeat_number: u64,
+    /// When a heartbeat last came late by a [`RETRANSMISSION`] or more.
+    delayed: Option<Duration>,
     pub knows_of_stop: bool,
     /// The [`Heartbeat::foreign_version`] that came with its hello.
     foreign_version: Option<u64>,
@@ -156,6 +161,7 @@ impl Roster {
             is_manifest_blank: manifest.as_ref().is_some_and(|it| it.is_blank),
             misfit,
             heartbeat_number: 0,
+            delayed: None,
             knows_of_stop: false,
             foreign_version,
             report,
@@ -238,7 +244,11 @@ impl Roster {
 
     /// Takes a follower's report, and gives the one before it. It gives `None` if a later heartbeat has overtaken this.
     pub fn take_report(&mut self, heartbeat: Heartbeat) -> Option<Report> {
+        let interval = heartbeat_interval(self.nodes());
         let follower = self.followers.get_mut(&heartbeat.node).filter(|it| it.heartbeat_number < heartbeat.number)?;
+        if follower.heartbeat_number > 0 && self.now >= follower.reported[0] + interval + RETRANSMISSION {
+            follower.delayed = Some(self.now);
+        }
         (follower.heartbeat_number, follower.reported) = (heartbeat.number, [self.now, follower.reported[0]]);
         follower.knows_of_stop |= heartbeat.knows_of_stop();
         let before = std::mem::replace(&mut follower.report, heartbeat.report);
@@ -292,6 +302,19 @@ impl Roster {
         let limit = 5 * heartbeat_interval(self.nodes());
         let is_late = |[latest, before]: [Duration; 2]| (self.now - latest).max(latest - before) > limit;
         self.followers.get(&node).is_some_and(|it| is_late(it.reported))
+    }
+
+    /// Whether the heartbeats that have lately been delayed point to the network of this node's host. They point to the
+    /// leader's host if they come from over two thirds of the others, and to another if they come from that alone.
+    pub fn delays_heartbeats(&self, node: usize) -> bool {
+        let is_recent = |time| self.now < time + self.manifest().view.link_timeout;
+        let delayed = self.followers.iter().filter(|(_, it)| it.delayed.is_some_and(is_recent));
+        let hosts = BTreeSet::from_iter(delayed.map(|(&it, _)| self.host_of(it)));
+        let all = BTreeSet::from_iter(self.followers.keys().map(|&it| self.host_of(it)));
+        match self.host_of(node) {
+            host if host != self.config.location.host => hosts.iter().eq([&host]),
+            own => !hosts.contains(own) && 3 * hosts.len() > 2 * (all.len().max(3) - 1),
+        }
     }
 
     /// Whom a member accuses, and of what, if its program has been interrupted.

@@ -1,7 +1,5 @@
 //! Hosts with slow disks or links are left out when they hold up the job, and sound ones never are.
 
-use thresh_cluster::Status;
-
 use crate::disk::Ailment;
 use crate::entropy::{one_in, pick};
 use crate::lanes;
@@ -12,15 +10,12 @@ use crate::workload::Workload;
 /// In bytes a second.
 const THIN: u64 = 20_000_000 / 8;
 
-/// Returns whether they have become lossy.
-fn sicken(job: &mut Script, nodes: Vec<usize>, thin: u64) -> bool {
-    let kind = fastrand::u8(..3);
-    match kind {
+fn sicken(job: &mut Script, nodes: Vec<usize>, thin: u64) {
+    match fastrand::u8(..3) {
         0 => job.afflict(nodes, Some(Ailment::Slow(400))),
         1 => job.trouble(vec![Trouble::Lossy(nodes, 20)]),
         _ => job.trouble(vec![Trouble::Thin(nodes, thin)]),
     }
-    kind == 1
 }
 
 /// A job under load, and the node that is to fall sick.
@@ -36,26 +31,14 @@ fn loaded() -> (Script, usize) {
     (job, sick)
 }
 
-/// Whom the faults name. If one of a lossy host's connections stalls while the others are quick, that is renewed first, since
-/// either end may be at fault. The host must then be left out within 4 s.
-fn blamed(status: &Status, sick: usize) -> Vec<Option<usize>> {
-    let is_renewed_first = matches!(&status.faults[..], [renewal, next, ..]
-        if renewal.what.starts_with(&format!("the connection between host{sick} and"))
-            && next.at_seconds < renewal.at_seconds + 4.0);
-    status.faults.iter().skip(is_renewed_first.into()).map(|fault| fault.node).collect()
-}
-
 /// This load cannot fill a link of 20 Mbit/s, so such a host may stay. The reads must take little longer all the same.
 pub fn a_sick_host_costs_at_most_twice_the_time_and_ten_seconds() -> Script {
     let (mut job, sick) = loaded();
     let undisturbed = job.time_for_batches(1000) * 10;
-    let is_lossy = sicken(&mut job, vec![sick], THIN);
+    sicken(&mut job, vec![sick], THIN);
     let took = job.time_for_batches(10_000);
     assert!(took < 2 * undisturbed + seconds(10), "it took {took:?}, against {undisturbed:?}");
-    let status = job.status();
-    let blamed = blamed(&status, sick);
-    assert!(blamed.iter().all(|&node| node == Some(sick)), "{:?}", status.faults);
-    assert!(is_lossy || blamed.len() == status.faults.len(), "{:?}", status.faults);
+    assert!(job.status().faults.iter().all(|fault| fault.node == Some(sick)), "{:?}", job.status().faults);
     job
 }
 
@@ -90,8 +73,7 @@ pub fn a_host_that_falls_sick_during_the_assembly_is_left_out_once() -> Script {
     job.close();
     job.trouble(vec![Trouble::Lossy(vec![sick], 20)]);
     let (status, took) = job.assemble();
-    let blamed = blamed(&status, sick);
-    assert!(blamed.is_empty() || blamed == [Some(sick)], "{:?}", status.faults);
+    assert!(status.faults.len() <= 1 && status.faults.iter().all(|it| it.node == Some(sick)), "{:?}", status.faults);
     assert!(took < seconds(20), "it took {took:?}");
     job
 }
