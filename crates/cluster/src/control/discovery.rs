@@ -218,7 +218,7 @@ impl Discovery {
             (join_all(self.leader.unheard_nodes().into_iter().map(poll)).await, self.leader.unheard_nodes());
         let outranks = |it: &Presence| it.has_leader && (!it.group.is_minority, it.group) > (!own.is_minority, own);
         let is_later = |(node, it): &(usize, Answer)| unheard.contains(node) && it.presence().is_some_and(outranks);
-        let is_led = self.follower.contact.borrow().leader(&self.config).is_some_and(|it| it != self.config.node);
+        let is_led = self.leader.follows_another();
         // A success is final, and only its leader can tell a client that the job has been stopped.
         if let Response::Status(status) = self.leader.status()
             && !matches!(status.outcome, Some(Outcome::Published(_)))

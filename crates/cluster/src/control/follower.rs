@@ -100,6 +100,11 @@ impl Contact {
         self.asked.is_some_and(|asked| asked.elapsed() <= limit)
     }
 
+    /// Like [`Self::leader`], but only if it has answered a heartbeat that was sent after this time.
+    pub fn leader_since(&self, config: &Config, since: Instant) -> Option<usize> {
+        self.leader(config).filter(|_| self.asked > Some(since))
+    }
+
     /// The leader, unless it is gone or its next answer is overdue.
     pub fn leader(&self, config: &Config) -> Option<usize> {
         self.answered

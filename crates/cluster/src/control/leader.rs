@@ -44,6 +44,7 @@ pub(crate) struct Leader {
 /// One Raft term in which this node leads.
 struct Term {
     group: Arc<Group>,
+    began: Instant,
     coordinator: Coordinator,
     /// Holds at most one proposal, and one probe for each accusation and one list of links to check.
     effects: mpsc::UnboundedSender<Effect>,
@@ -101,7 +102,7 @@ impl Leader {
         let (job, former) = (state.borrow_and_update().clone(), contact.last_leader());
         let coordinator = Coordinator::new(self.now(), self.config.clone(), job, former, contact.handover());
         let (effects, mut queue) = mpsc::unbounded_channel();
-        *self.term.lock() = Some(Term { group: group.clone(), coordinator, effects });
+        *self.term.lock() = Some(Term { group: group.clone(), began: Instant::now(), coordinator, effects });
         let (mut tasks, mut upkeep) = (JoinSet::new(), JoinSet::new());
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -184,6 +185,12 @@ impl Leader {
 
     pub fn is_in_office(&self) -> bool {
         self.in_office(|_| ()).is_some()
+    }
+
+    /// Whether this node leads, and yet follows another. An answer from before its term may be from its own group's former leader.
+    pub fn follows_another(&self) -> bool {
+        let leader = self.in_office(|term| self.contact.borrow().leader_since(&self.config, term.began));
+        leader.flatten().is_some_and(|leader| leader != self.config.node)
     }
 
     pub fn unheard_nodes(&self) -> Vec<usize> {
@@ -330,7 +337,7 @@ impl Term {
     /// Starts to hand over the leadership, or to replace voters, if the coordinator wants either.
     fn keep_up_group(&self, upkeep: &mut JoinSet<()>) {
         let (group, (voters, are_settled)) = (self.group.clone(), self.group.voters());
-        if let Some(successor) = self.coordinator.successor(&voters) {
+        if let Some(successor) = self.coordinator.successor(&(&voters & &group.replicas())) {
             upkeep.spawn(async move {
                 // An error means that Raft has been shut down. If the transfer fails, it is tried again.
                 let _ = group.raft.trigger().transfer_leader(successor).await;

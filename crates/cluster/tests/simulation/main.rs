@@ -304,6 +304,11 @@ fn seeds_in_which_a_leader_once_never_gave_way_pass() {
     campaign::run_all(vec![31_006_053, 12_015_586], &Run::Paired);
 }
 
+#[test]
+fn a_seed_in_which_a_leader_once_gave_way_to_its_own_group_passes() {
+    campaign::run_all(vec![61_034_611], &Run::Paired);
+}
+
 /// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
 #[test]
 fn rare_seeds_are_expected_to_fail() {
@@ -313,6 +318,10 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
     expect_failure(43_044_360, &Run::MatePairs, "promise 5: node 1 fails");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
+    expect_failure(61_031_236, &Run::Paired, "the job has succeeded, and node 0 does not exit");
+    expect_failure(61_034_575, &Run::Paired, "left out: lost node 6: it cannot reach nodes 0");
+    expect_failure(61_104_659, &Run::Elastic, "no progress");
+    expect_failure(61_102_144, &Run::Copies, "promise 5: node 5 fails");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
     expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");

@@ -164,6 +164,16 @@ impl Group {
         (membership.voter_ids().collect(), is_settled)
     }
 
+    /// The processes that have taken an entry from this leader. A voter that has left the group never does.
+    pub fn replicas(&self) -> BTreeSet<VoterId> {
+        let metrics = self.metrics.borrow_watched();
+        let matched = metrics.replication.iter().flatten();
+        matched
+            .filter(|(_, last)| last.is_some_and(|it| it.leader_id == metrics.vote.leader_id))
+            .map(|it| *it.0)
+            .collect()
+    }
+
     /// Gives whether the command has been committed and applied here. If not, it may still be committed later.
     pub async fn propose(&self, command: Command) -> bool {
         matches!(timeout(failover_time(self.id), self.raft.client_write(command)).await, Ok(Ok(_)))
