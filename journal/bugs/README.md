@@ -321,6 +321,7 @@ not in this repository, since the tests have taken their place.
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
+- [A lossy host's connection was renewed in vain](lossy-hosts-connection-is-renewed-in-vain.md)
 - [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
 - [A lost host delayed the exits of the voters by a second](lost-host-delays-the-exits.md)
 - [A lost rack failed a job whose stream was closed](lost-rack-fails-a-job-whose-stream-is-closed.md)
@@ -366,6 +367,7 @@ not in this repository, since the tests have taken their place.
 - [Nanopore reads at 30x still passed for an assembly](nanopore-reads-at-30x-still-pass-for-an-assembly.md)
 - [`--force` cleared away the state of a running job of an older build](new-build-deletes-the-state-of-a-running-9a3407d-job.md)
 - [Under srun, a new host could not join a job once a saved file was gone](new-host-of-srun-cannot-join-once-a-file-is-gone.md)
+- [A new leader gave way to its own group](new-leader-gives-way-to-its-own-group.md)
 - [The next sample's node was refused by a job of its name that had already succeeded](next-command-is-refused-while-the-last-job-ends.md)
 - [A node that was meant for the next sample joined the running job, and exited with 0](next-jobs-node-joins-the-running-job.md)
 - [One leftover folder revived a job that had finished](next-sample-exits-0-with-the-last-samples-contigs.md)

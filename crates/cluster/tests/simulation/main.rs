@@ -314,11 +314,9 @@ fn a_seed_in_which_a_leader_once_gave_way_to_its_own_group_passes() {
 fn rare_seeds_are_expected_to_fail() {
     expect_failure(52_007_292, &Run::Elastic, "the job has no such stream");
     expect_failure(51_017_370, &Run::Elastic, "node 4 has not saved a batch in time");
-    expect_failure(52_001_564, &Run::Elastic, "batch 4 of input 0 stays on nodes {2}");
+    expect_failure(61_101_062, &Run::Copies, "stays on nodes");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
-    expect_failure(43_044_360, &Run::MatePairs, "promise 5: node 1 fails");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
-    expect_failure(61_031_236, &Run::Paired, "the job has succeeded, and node 0 does not exit");
     expect_failure(61_034_575, &Run::Paired, "left out: lost node 6: it cannot reach nodes 0");
     expect_failure(61_104_659, &Run::Elastic, "no progress");
     expect_failure(61_102_144, &Run::Copies, "promise 5: node 5 fails");
@@ -336,7 +334,9 @@ fn seeds_that_have_come_to_pass_still_do() {
     );
     campaign::run_all(vec![27_016_491, 43_003_273], &Run::Random);
     campaign::run_all(vec![27_048_289], &Run::LongReads);
-    campaign::run_all(vec![31_004_231], &Run::Elastic);
+    campaign::run_all(vec![31_004_231, 52_001_564], &Run::Elastic);
+    campaign::run_all(vec![43_044_360], &Run::MatePairs);
+    campaign::run_all(vec![61_031_236], &Run::Paired);
     campaign::run_all(vec![43_049_845], &Run::Series);
 }
 
