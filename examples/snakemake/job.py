@@ -12,7 +12,7 @@ import files
 import runs
 import stamps
 import verdicts
-from panel import REFUSED, Job, Panel, missing
+from panel import REFUSED, Job, Panel, disowning, missing
 from receipts import Origin, compressed
 from stamps import digest
 
@@ -79,11 +79,11 @@ def process(panel: Panel, job: Job, limits: list[str], log: Path) -> None:
         arguments += ["--state-dir", f"{scratch}/thresh-{digest([os.getcwd()])}-{job.rule}-{job.sample}"]
     reason = run_thresh(panel, job, arguments, log)
     if not reason:
-        files.remove(job.folder / REFUSED)
+        runs.forget_refusal(job)
     # Reads that are gone say nothing against the sample's table.
     elif not missing(job):
         is_withdrawn = withdraw_matrix_with(job.sample)
-        files.write(job.folder / REFUSED, reason + "\n")
+        files.write(job.folder / REFUSED, f"{reason}\n" + (disowning(job) if panel.has_result(job) else ""))
         reason += f"; the matrix had this sample, and is set aside as {WITHDRAWN} until the next merge" * is_withdrawn
     files.write(panel.outcome(job), reason)
 
@@ -113,6 +113,8 @@ def main(run: str, rule: str, sample: str, threads: str, megabytes: str, log: st
     # Python would kill thresh at Ctrl-C, before that has ended its nodes.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     panel, limits = runs.load(run), ["--threads", threads, "--memory", f"{int(megabytes) * USABLE_PERCENT // 100}MB"]
+    if rule != "plan" and runs.is_outdated(panel, rule, sample):
+        sys.exit("a later run has other samples or settings, so this job is left undone")
     match rule:
         case "plan":
             plan(panel, sample, Path(log))

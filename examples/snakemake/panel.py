@@ -94,14 +94,17 @@ class Panel:
         began = dict(zip(job.reads, origin.stamps, strict=True))
         return origin.options if stamps.are_unchanged(began, self.seen, self.seen if self.is_in_job else {}) else None
 
-    def is_done(self, job: Job) -> bool:
+    def has_result(self, job: Job) -> bool:
         return self.options_of_result(job) == digest(job.options)
+
+    def is_done(self, job: Job) -> bool:
+        return self.has_result(job) and not any(disowning(job) in it.read_text(errors="replace") for it in refusals(job))
 
     def is_due(self, job: Job) -> bool:
         return not self.is_done(job) or job.rule in self.forced and not missing(job)
 
     def is_refused(self, job: Job) -> bool:
-        return os.path.lexists(job.folder / REFUSED) and bool(self.failure(job))
+        return bool(refusals(job) and self.failure(job))
 
     def outcome(self, job: Job) -> Path:
         return Path(self.run, job.rule, job.sample)
@@ -114,3 +117,14 @@ class Panel:
 
 def missing(job: Job) -> list[str]:
     return [it for it in job.reads if not os.path.exists(it)]
+
+
+def refusals(job: Job) -> list[Path]:
+    """The files which say that thresh has refused a job in this folder."""
+    return [it for it in (job.folder / REFUSED, upgrade.refusal(job.folder)) if it and it.is_file()]
+
+
+def disowning(job: Job) -> str:
+    """A refusal has this line if it is of the very reads and options of the result beside it, as after `--forcerun`."""
+    receipt = digest([(job.folder / receipts.RECEIPT).read_text()])
+    return f"The result {receipt} here is of the same reads. Delete this file to use it all the same.\n"

@@ -7,10 +7,12 @@ from pathlib import Path
 
 import files
 import stamps
-from panel import REFUSED, Panel, missing
+from panel import Job, Panel, missing, refusals
 from sheet import Sample, read_sheet
 
 FOLDERS = ("assemblies", "tables", "matrix", "report", "plans", "stamps", "logs/plan", "logs/assemble", "logs/count")
+# Beside the folders of the runs, this file has the panel of the one that began last.
+LATEST = "latest.json"
 
 
 class RunError(Exception):
@@ -22,22 +24,41 @@ def begin(panel: Panel, rules: set[str]) -> None:
         files.ensure_own_links(Path(folder))
     note_reads(panel)
     for job in panel.jobs():
-        if job.rule in rules and missing(job) and panel.options_of_result(job) and not panel.is_done(job):
+        if job.rule in rules and missing(job) and panel.options_of_result(job) and not panel.has_result(job):
             raise RunError(
                 f"{job.folder} was made with other options, and {missing(job)[0]} is gone; give those options, restore the reads, "
                 "or take the sample out of the sheet"
             )
-        if (job.folder / REFUSED).exists() and panel.is_done(job):
-            files.remove(job.folder / REFUSED)
+        if refusals(job) and panel.is_done(job):
+            forget_refusal(job)
     Path(panel.run).mkdir(mode=0o700, parents=True)
-    files.write(Path(panel.run, "panel.json"), json.dumps(asdict(panel)))
+    for path in (Path(panel.run, "panel.json"), Path(panel.run).with_name(LATEST)):
+        files.write(path, json.dumps(asdict(panel)))
 
 
 def load(run: str) -> Panel:
     """Gives a job the panel with which its run began, whatever has become of the sheet."""
-    fields = json.loads(Path(run, "panel.json").read_text())
+    return _read(Path(run, "panel.json"))
+
+
+def is_outdated(panel: Panel, rule: str, sample: str) -> bool:
+    """Whether a later run wants something else of this job. Slurm still starts the jobs of a run that has died."""
+    latest = _read(Path(panel.run).with_name(LATEST))
+    if sample in panel.samples:
+        return sample not in latest.samples or latest.job(rule, sample) != panel.job(rule, sample)
+    # A merge goes by the outcomes of its own run, so it would also leave out a sample that has been mended since.
+    return latest.run != panel.run and latest.merge(latest.columns()) != panel.merge(panel.columns())
+
+
+def _read(path: Path) -> Panel:
+    fields = json.loads(path.read_text())
     samples = {name: Sample(**it) for name, it in fields["samples"].items()}
     return Panel(**fields | {"samples": samples, "is_in_job": True})
+
+
+def forget_refusal(job: Job) -> None:
+    for note in refusals(job):
+        files.remove(note)
 
 
 def note_reads(panel: Panel) -> None:

@@ -43,7 +43,9 @@ def take(file: str, of_main_host: dict[str, Stamp]) -> Stamp:
         with open(file, "rb") as opened:
             for offset in (0, max(0, status.st_size - END_BYTES)):
                 ends.update(os.pread(opened.fileno(), END_BYTES, offset))
-    return Stamp(*_version(status, of_main_host.get(file)), ends.hexdigest()[:16], digest(map(os.readlink, links(file))), time.time())
+    return Stamp(
+        *_version(status, of_main_host.get(file)), ends.hexdigest()[:16], digest(map(os.readlink, links(file))), time.time()
+    )
 
 
 def links(file: str) -> list[Path]:

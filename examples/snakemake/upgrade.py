@@ -42,6 +42,12 @@ def origin(folder: Path, request: dict[str, Any], inputs: list[str], options: li
         return None
 
 
+def refusal(folder: Path) -> Path | None:
+    """The file in which that release has noted a refusal, if it has."""
+    outcome = folder / "outcome.txt"
+    return outcome if outcome.is_file() and not outcome.read_bytes().startswith(b"succeeded at") else None
+
+
 def _stamps(path: Path) -> list[Stamp]:
     taken = path.stat().st_mtime
     return [

@@ -13,7 +13,7 @@ The line was first at twice the solid k-mers, and a tester, a model, showed that
 
 | Samples whose peak gave a threshold over 2 | Thin k-mers for each solid one |
 |---|---|
-| 38 genomes of 2 Mb at 0.2 to 5x, with up to 90% repeats, most beside a plastid | Over a sixth in 32, and over 2 in 17. The other six have next to no gene twice, or lie just under the line |
+| 39 genomes of 2 Mb at 0.2 to 5x, with up to 90% repeats, most beside a plastid | Over a sixth in 33, and over 2 in 17. The other six have next to no gene twice, or lie just under the line |
 | Genomes at 20 to 100x with 1 or 3% contaminants | Up to 0.12 |
 
 **Test.** `the_repeats_of_a_thinly_read_genome_do_not_set_its_threshold`, `a_deep_plastid_does_not_set_the_threshold_of_a_thin_nucleus` and `an_error_that_spoils_a_whole_read_is_no_thin_sequence`.

@@ -2,9 +2,10 @@
 
 import json
 import os
+import sys
 import unittest
 
-from sandbox import SNAKEMAKE, Sandbox
+from sandbox import SNAKEFILE, SNAKEMAKE, Sandbox
 
 # Python runs this as it starts. It shows a job other inodes, as its host's own mount of FUSE would.
 OTHER_INODES = """
@@ -72,6 +73,36 @@ class Runs(unittest.TestCase):
         box.shell("cp -p reads/a_1.fq copy; mv copy reads/a_1.fq")
         self.expect("-- matrix", 0, "tables/a")
         self.assertEqual(box.columns(), ["a", "b"])
+
+    def test_a_job_that_a_dead_run_has_left_queued_replaces_nothing_of_a_later_run(self):
+        box = self.panel("a", "b", "c")
+        box.write_sheet("ab")
+        box.hook("matrix.before", "cp -r .snakemake/thresh/*/ .snakemake/dead; ls -d .snakemake/thresh/*/ > run; exit 143")
+        self.expect("-- matrix", 1)
+        box.shell("mv .snakemake/dead $(cat run)")
+        box.write_sheet("ac")
+        self.expect("-- matrix", 0, "tables/c matrix")
+        box.shell(f"{sys.executable} {SNAKEFILE.with_name('job.py')} $(cat run) merge - 1 1000 late.log 2> late.txt || true")
+        self.assertEqual(box.columns(), ["a", "c"])
+        self.assertIn("a later run", box.read("late.txt"))
+
+    def test_a_result_is_not_used_once_its_own_reads_have_been_refused(self):
+        box = self.panel("a")
+        self.expect("-- tables", 0)
+        for words in ("--forcerun count -- tables", "-- tables"):
+            box.hook("tables-a.before", "exit 1")
+            self.expect(words, 1, "tables/a")
+        self.expect("-- tables", 0, "tables/a")
+        self.expect("-- tables", 0, "")
+
+    def test_what_release_4d8eec97_has_refused_is_tried_again_before_it_is_merged(self):
+        box = self.panel("a", "b")
+        box.shell("mkdir -p assemblies/{a,b}; cd assemblies; echo succeeded at 9 > a/outcome.txt; echo error > b/outcome.txt")
+        box.hook("assemblies-b.before", "exit 1")
+        self.expect("-- matrix", 1, "assemblies/b tables/a tables/b matrix")
+        self.assertEqual(box.columns(), ["a"])
+        self.expect("-- matrix", 0, "assemblies/b matrix")
+        self.expect("genome_size=5k -- matrix", 0, "")
 
     def test_a_refused_sample_is_tried_again_though_another_job_was_killed(self):
         box = self.panel("a", "b")
