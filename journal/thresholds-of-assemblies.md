@@ -71,3 +71,6 @@ An assembly has its genes a fixed, small number of times, whereas the depth of r
 | A 50th of the windows at a depth of 1 or 2 is enough | Very noisy reads, by their thinnest stretches. Those windows must now be an eighth of all up to a depth of 8 |
 
 The format would be a surer sign, but a batch does not record it, and reads come as FASTA too.
+
+On fresh seeds, `4d8eec97`, the rule before and this one were wrong on 28, 29 and 7 of 150 assemblies in contigs of 250 to 8,000 bases.
+Of 120 sets of reads in FASTA, at 6 to 40x with up to 5% errors and 30% contaminants, they were wrong on 80, 49 and 30.

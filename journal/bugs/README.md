@@ -470,6 +470,7 @@ not in this repository, since the tests have taken their place.
 - [`query` gave up while a lost node's shards were being counted again](query-gives-up-while-a-lost-nodes-shards-are-counted-again.md)
 - [`query` gave up at `--timeout` though the job was counting](query-gives-up-while-the-job-counts.md)
 - [`query --fasta` succeeded for a pipe whose writer had failed](query-takes-a-dead-pipe-for-no-kmers.md)
+- [A queued job of a dead run replaced the matrix](queued-job-of-a-dead-run-replaces-the-matrix.md)
 - [Rare seeds of the simulator still fail (open)](rare-seeds-of-the-simulator-still-fail.md)
 - [A disk that can be read but not synced fails a resume](readable-disk-that-cannot-sync-fails-a-resume.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
@@ -703,8 +704,10 @@ not in this repository, since the tests have taken their place.
 - [The workflow dropped the samples above the header](workflow-drops-the-samples-above-the-header.md)
 - [A dry run made an archived sample fail for good](workflow-dry-run-makes-an-archived-sample-fail-for-good.md)
 - [An archived sample failed for good once a file had been fetched back](workflow-fails-an-archived-sample-once-a-file-was-fetched-back.md)
+- [The workflow forgot a refusal after `--forcerun`](workflow-forgets-a-refusal-after-forcerun.md)
 - [Two samples with long names got the same names of contigs](workflow-gives-two-samples-the-same-contig-names.md)
 - [The workflow kept a column that it should have withdrawn](workflow-keeps-a-result-that-it-should-withdraw.md)
+- [The workflow kept a sample that the last release had refused](workflow-keeps-a-sample-that-the-last-release-refused.md)
 - [A dry run hid long reads that had been replaced](workflow-keeps-the-assembly-of-long-reads-replaced-while-it-ran.md)
 - [The workflow kept what an orphaned job had made of replaced reads](workflow-keeps-the-table-that-an-orphaned-job-made-of-replaced-reads.md)
 - [The workflow merged a sample that thresh had refused](workflow-merges-a-sample-that-thresh-has-refused.md)

@@ -12,3 +12,5 @@
 
 **Cost.** Single reads of 302 to 767 bases with over 2% of thin contaminants keep their errors under `--min-count 1`, with a warning that names the way out.
 Input with no sequence of over 301 bases is still taken for reads, now with `low-coverage` if it has no peak.
+
+**What is left.** 7 of 150 fresh assemblies still passed for reads. Four were in equal pieces of 250 bases. The other three had contigs of 350 to 700 bases, and 90% repeats or six to eight distant subgenomes.

@@ -12,5 +12,5 @@
 
 **Cost.** Every k-mer with a count over 1 is compared with the windows, and not only the deep ones.
 
-**What is left.** Reads whose k-mers have a depth of under about 3 may keep the threshold 1. Pieces of a genome that mostly do not overlap, and differ by a 20th where they do, may be noisy reads or the contigs of a hybrid. The same file then needs two answers, and it keeps its k-mers.
+**What is left.** Reads whose k-mers have a depth of under about 3 may keep the threshold 1, and so may deeper ones with many repeats or contaminants. Pieces of a genome that mostly do not overlap, and differ by a 20th where they do, may be noisy reads or the contigs of a hybrid. The same file then needs two answers, and it keeps its k-mers.
 [A script](../../tests/known/panels/thin-noisy-reads-pass-for-an-assembly.sh) is expected to fail.
