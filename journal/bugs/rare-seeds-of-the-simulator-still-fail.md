@@ -67,7 +67,7 @@ All nine are in the tables above.
 On a draft of `d96e1bfa`, 22 of the 19,700 from 51000000 failed. Four are above. In 18 a batch stayed on one node. The two of those that were read had a single host, where the draft made no copies without a team.
 With the fixes above, 2 of the 8,000 from 52000000 failed: 52001564, 52007292. In 52001564, with racks, a batch stays on one node though all nine are sound. That is open, and untraced.
 
-At `a13c4aef`, 3 of the 50,000 from 61000000 failed, in the same mix as those from 43000000: 61031236, 61034575 and 61034611, all with pairs. Seeds 61102144 and 61104659 are from other kinds of run, from 61100000.
+At `a13c4aef`, 3 of the 50,000 from 61000000 failed, in the same mix as those from 43000000: 61031236, 61034575 and 61034611, all with pairs. Seeds 61102144 and 61104659 are from other kinds of run, from 61100000. So are eight that are untraced. In 61100380 a job stays paused for nodes that have moved. In 61100263, 61100428, 61101062, 61101717, 61102477, 61104453 and 61105538, of the runs that lose copies, a batch keeps too few among sound nodes.
 
 **Test.** `rare_seeds_are_expected_to_fail`, the scripts in `rare_causes.rs`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes was at first only named at the end of a run. That failed no test, since any change of timing can bring it about.
