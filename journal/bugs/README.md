@@ -6,6 +6,7 @@ aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a re
 not in this repository, since the tests have taken their place.
 
 - [Adapters on long reads cut sound contigs](adapters-on-long-reads-cut-sound-contigs.md)
+- [The advice for CRAM without MD5 gives a cut file (open)](advice-for-cram-without-md5-ruins-the-file.md)
 - [The advised `seqkit pair` pairs no read](advised-seqkit-command-pairs-no-read.md)
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [CRAM of the archive profile stops a started job for memory](archive-cram-stops-a-started-job-for-memory.md)
@@ -176,6 +177,7 @@ not in this repository, since the tests have taken their place.
 - [A node exited with 75 though its job had just put the contigs in its OUT](failing-node-misses-a-success-while-it-stays.md)
 - [An `scontrol` that failed made a task ignore `srun --mem` without a word](failing-scontrol-hides-the-memory-of-a-step-without-a-word.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
+- [The failure of a writer that started thresh is missed (open)](failure-of-a-writer-that-started-thresh-is-missed.md)
 - [FASTA that is cut in mid-line is assembled (open in part)](fasta-cut-in-mid-line-is-assembled.md)
 - [With reads in FASTA and a small k, nodes exceeded the least `--memory`](fasta-reads-at-a-small-k-exceed-the-least-memory.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
@@ -219,6 +221,7 @@ not in this repository, since the tests have taken their place.
 - [A guest's link borrowed the group of its folder](guests-link-borrows-the-group-of-its-folder.md)
 - [`--haplotypes keep` left out many alleles (open in part)](haplotypes-keep-leaves-out-many-alleles.md)
 - [`--haplotypes keep` lacked more alleles of a thin sample after its fix](haplotypes-keep-now-lacks-more-alleles.md)
+- [Reads from `head` are refused under `pipefail` (open)](head-in-a-substitution-is-refused-under-pipefail.md)
 - [Every task of a heterogeneous job took the memory of its first component](heterogeneous-job-takes-the-memory-of-its-first-component.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
 - [High scores in BAM were taken for Phred+64](high-scores-in-bam-are-taken-for-phred-64.md)
@@ -310,6 +313,7 @@ not in this repository, since the tests have taken their place.
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
 - [A node waited up to 38 s for silent hosts, and not 30](lone-node-overstays-its-wait-for-silent-hosts.md)
 - [The only host with the results deletes a lost host's reads](lone-publisher-deletes-the-reads-that-were-to-stay.md)
+- [A long compressed pipe is acknowledged on one host (open)](long-compressed-pipe-is-acknowledged-on-one-host.md)
 - [A long contig takes a node over `--memory` (open for a unitig of tens of megabases)](long-contig-exceeds-memory.md)
 - [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [A very long gap exceeded the memory](long-gap-exceeds-memory.md)
