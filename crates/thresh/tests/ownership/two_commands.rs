@@ -6,7 +6,7 @@
 //!   has a closed stream that nothing vouches for.
 //! - A name vouches for the closed stream of an interrupted job, so the result may then be of the first reads of that.
 //!
-//! `THRESH_TWO_COMMANDS=0..2500 cargo test -p thresh --test ownership two_commands -- --nocapture` runs those seeds of both tests.
+//! `THRESH_TWO_COMMANDS=0..2500 cargo test -p thresh --test ownership two_commands -- --nocapture` runs those seeds of each test.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -223,16 +223,32 @@ fn run_first(sandbox: &Sandbox, first: &Command, end: End) {
     }
 }
 
+/// What the cases of a test draw. Each kind includes those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Variety {
+    Files,
+    StreamsAndOptions,
+    /// The first command has `--peers`, and one of them then loses its folder or its record.
+    ForgetfulPeer,
+}
+
 /// Gives what has become of the files, and the exit code.
-fn run_case(seed: u64, is_wide: bool) -> (&'static str, i32) {
+fn run_case(seed: u64, variety: Variety) -> (&'static str, i32) {
     let (sandbox, rng) = (Sandbox::new(), &mut Rng::with_seed(seed));
     let (genome, first) = (random_letters(rng, 4000), Command::random(rng));
-    let first = if is_wide { first.with_further_options(rng) } else { first };
+    let mut first = if variety > Variety::Files { first.with_further_options(rng) } else { first };
+    if variety == Variety::ForgetfulPeer {
+        first.launcher = Launcher::Peers;
+    }
     sandbox.write("genome.fa", format!(">g\n{genome}\n"));
     GROUPS.iter().for_each(|group| write_reads(&sandbox, &genome, group, rng));
     let end = rng.choice([End::Kept, End::Kept, End::KilledWhileReading, End::KilledBeforePublishing]).unwrap();
     run_first(&sandbox, &first, end);
 
+    let loss = (variety == Variety::ForgetfulPeer).then(|| {
+        let lost = rng.choice(sandbox.node_folders("state")).unwrap().join(rng.choice(["", "record.json"]).unwrap());
+        fs::remove_file(&lost).or_else(|_| fs::remove_dir_all(&lost)).map(|()| lost).unwrap()
+    });
     let first_stream = sandbox.read("piped");
     let (second, group) = (first.varied(rng), rng.choice(GROUPS).unwrap());
     let change = rng.choice(["unchanged", "unchanged", "touched", "changed", "gone", "gone"]).unwrap();
@@ -258,7 +274,7 @@ fn run_case(seed: u64, is_wide: bool) -> (&'static str, i32) {
     let options = [(force, " --force"), (vouches, " --use-saved-pipes"), (may_wait, " --pause-limit 3")];
     let more = format!("--state-dir state{}", String::from_iter(options.iter().filter(|it| it.0).map(|it| it.1)));
     let context = format!(
-        "seed {seed}: {first:?} {}, {end:?}, {group:?} {change}, {second:?} {} {more}",
+        "seed {seed}: {first:?} {}, {end:?}, {loss:?} lost, {group:?} {change}, {second:?} {} {more}",
         first.reads(),
         second.reads()
     );
@@ -302,18 +318,23 @@ fn run_case(seed: u64, is_wide: bool) -> (&'static str, i32) {
 
 #[test]
 fn a_command_gives_its_own_result_after_any_other_or_is_refused_without_harm() {
-    run_cases("0..120", false);
+    run_cases("0..120", Variety::Files);
 }
 
 #[test]
 fn so_it_does_with_streams_and_further_options() {
-    run_cases("0..60", true);
+    run_cases("0..60", Variety::StreamsAndOptions);
 }
 
-fn run_cases(usual_seeds: &str, is_wide: bool) {
+#[test]
+fn so_it_does_if_only_the_other_peer_knows_of_the_first() {
+    run_cases("0..60", Variety::ForgetfulPeer);
+}
+
+fn run_cases(usual_seeds: &str, variety: Variety) {
     let tally = Mutex::new(BTreeMap::<_, usize>::new());
     let failed = failing_seeds("THRESH_TWO_COMMANDS", usual_seeds, |seed| {
-        let ending = run_case(seed, is_wide);
+        let ending = run_case(seed, variety);
         *tally.lock().entry(ending).or_default() += 1;
     });
     println!("files and exit codes: {:?}", tally.lock());
