@@ -54,7 +54,18 @@ fn the_example_does_without_a_host_that_dies_before_its_first_step() {
 #[test]
 #[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
 fn the_example_resumes_on_its_last_host_and_leaves_no_state() {
+    resumes_on_its_last_host(start());
+}
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn so_it_does_if_the_sites_prolog_prints_a_line() {
     let slurm = start();
+    slurm.run("echo 'echo print Your scratch space is ready' >> slurm/prolog");
+    resumes_on_its_last_host(slurm);
+}
+
+fn resumes_on_its_last_host(slurm: Slurm) {
     submit(&slurm, 2, "--serve reads.fq");
     await_members(&slurm, "2 of 2");
     let tasks = slurm.run("awk 1 scratch/n1/thresh-*/job-*/node-*/pid");
@@ -125,6 +136,20 @@ fn the_example_takes_a_run_id_of_the_users() {
     let slurm = start();
     submit(&slurm, 2, "--force --run-id flowcell7 reads.fq");
     assert_completes(&slurm);
+}
+
+/// The watchers end at once here, so their number may be another process's by the end of the script.
+#[test]
+fn the_example_signals_no_process_that_has_ended() {
+    let script = r#"srun() { [[ $* = *--job-name=watch* ]] && echo $BASHPID > watchers && return
+            until [ -s watchers ] && [ ! -e /proc/$(cat watchers) ]; do sleep 0.1; done; }
+        kill() { [ "$1" = "$(cat watchers)" ] && echo "the number of the watchers is signalled"; }
+        thresh() { :; }
+        export -f srun kill thresh; bash "$0" out"#;
+    let folder = tempfile::tempdir().unwrap();
+    let output =
+        std::process::Command::new("bash").args(["-c", script, EXAMPLE]).current_dir(&folder).output().unwrap();
+    assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
 }
 
 fn start() -> Slurm {
