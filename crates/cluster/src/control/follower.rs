@@ -407,6 +407,7 @@ impl Follower {
         let hello = (with_hello || has_recovered || has_got_manifest).then(|| Hello {
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
             has_lost_record: self.config.has_lost_record,
+            kept_job: self.config.resumed.filter(|&(_, keeping)| keeping == crate::Keeping::Kept).map(|(job, _)| job),
             means_saved_streams: self.config.means_saved_streams,
             location: location.clone(),
             inputs: inputs.iter().cloned().map(Arc::new).collect(),

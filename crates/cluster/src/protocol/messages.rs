@@ -52,6 +52,8 @@ pub(crate) struct Hello {
     pub unconfirmed_streams: Vec<String>,
     /// See [`crate::Config::has_lost_record`].
     pub has_lost_record: bool,
+    /// The job of its folder, if its record says that this has finished and has kept its reads.
+    pub kept_job: Option<u64>,
     /// See [`crate::Config::means_saved_streams`].
     pub means_saved_streams: bool,
     /// What it knows of the job, from earlier leaders or from its disk.

@@ -56,6 +56,23 @@ fn a_result_on_one_host_keeps_out_the_kept_reads_of_a_file_that_another_has_lost
 }
 
 #[test]
+fn a_peer_without_its_record_hears_that_its_stream_is_of_a_finished_job() {
+    for lost in ["state1", "state1/job-*/node-1/record.json"] {
+        let sandbox = sandbox();
+        let start = |args: &str| {
+            let words = format!("{ASSEMBLE} --job-name s --keep-state --force -o out --state-dir state# {args}");
+            sandbox.start_peers(&words, &["", "--stream s"])
+        };
+        let first = start("");
+        sandbox.wait_for_members("--state-dir state0 --secret-file secret", 2);
+        sandbox.run("submit --state-dir state0 --secret-file secret --stream s 0.fq");
+        assert_eq!(codes(first), [0, 0]);
+        fs::remove_file(sandbox.path(lost)).or_else(|_| fs::remove_dir_all(sandbox.path(lost))).unwrap();
+        assert_eq!(["", "", "--use-saved-pipes"].map(|it| codes(start(it))), [[1, 1], [1, 1], [0, 0]], "{lost}");
+    }
+}
+
+#[test]
 fn an_id_does_not_vouch_for_a_pipe_that_was_refused() {
     let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --run-id 7 -o out -"));
     let check = job.replace("assemble", "check");

@@ -338,16 +338,21 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
         let has_record = it.manifest_job == Some(manifest.job) && !it.hello.has_lost_record;
         has_record && !it.hello.means_saved_streams && !it.has_other_out(node, manifest)
     });
+    // Other launchers have decided that from all records already.
+    let is_kept = own_inputs && roster.followers.values().any(|it| it.hello.kept_job == Some(manifest.job));
     let objection = |(&node, it): (&usize, &Follower)| {
         let is_vouched_for = is_on_record && it.hello.has_lost_record && !it.has_other_out(node, manifest);
         // A node that has lost its folder cannot see for itself that its OUT is another, as the next sample's would be.
         let has_moved = own_inputs && it.manifest_job != Some(manifest.job) && it.has_other_out(node, manifest);
+        // Nor can one without its record see that the job has finished, so that a client may bring the next sample.
+        let has_missed_end = is_kept && (it.hello.has_lost_record || it.manifest_job != Some(manifest.job));
         let is_unconfirmed = |source: &&Source| {
+            let is_in_doubt = has_moved || has_missed_end && !source.declared.is_pipe_of_peer();
             let is_named = it.hello.inputs.iter().any(|input| input.name == source.declared.name);
             it.hello.unconfirmed_streams.contains(&source.declared.name)
                 && !source.declared.is_pipe_of_peer()
                 && !is_vouched_for
-                || has_moved && is_named && !it.hello.means_saved_streams
+                || is_in_doubt && is_named && !it.hello.means_saved_streams
         };
         let misfit = roster.misfit(manifest, node, &it.hello.inputs).filter(|_| own_inputs);
         let reason = misfit.or_else(|| {

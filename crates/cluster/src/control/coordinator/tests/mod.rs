@@ -112,6 +112,7 @@ impl Leader {
         let hello = Some(Hello {
             unconfirmed_streams: Vec::new(),
             has_lost_record: false,
+            kept_job: None,
             means_saved_streams: true,
             location,
             inputs: Vec::new(),
