@@ -16,6 +16,7 @@ mod outputs;
 mod paired_input;
 mod peers;
 mod pipes;
+mod plans;
 mod quality;
 mod samples;
 mod summary;
