@@ -25,6 +25,7 @@ const TASKS: [&str; 6] =
 const OPTIONS: [&str; 4] = ["", "", "--min-count 3", "--batch-size 16K"];
 const OPTIONS_OF_ASSEMBLY: [&str; 4] = ["", "--no-trim", "--min-contig-len 900", "--genome-size 4k"];
 const STREAM: &str = "--stream s";
+const OTHER_READS: &str = "was submitted before with other reads";
 const RESULTS: [&str; 7] =
     ["contigs.fa", "alternates.fa", "scaffolds.fa", "spectrum.tsv", "kmers.kmc_suf", "copies.tsv", "errors.bed"];
 
@@ -145,9 +146,14 @@ struct Run {
 
 impl Run {
     /// A client is started again until it succeeds, since it may come before its job.
+    /// One whose reads differ from acknowledged ones is not, since each try would keep the job from its pause limit.
     fn feed(&mut self, sandbox: &Sandbox) {
         if self.client.as_mut().is_none_or(|it| it.0.try_wait().unwrap().is_some_and(|it| !it.success())) {
-            let start = |words: &String| sandbox.command(words).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+            if self.client.is_some() && sandbox.read("client.log").contains(OTHER_READS) {
+                return;
+            }
+            let log = File::create(sandbox.path("client.log")).unwrap();
+            let start = |words: &String| sandbox.command(words).stdout(Stdio::null()).stderr(log).spawn();
             self.client = self.submit.as_ref().map(|words| Running(start(words).unwrap()));
         }
     }
@@ -200,11 +206,15 @@ enum End {
     KilledBeforePublishing,
 }
 
-fn run_first(sandbox: &Sandbox, first: &Command, end: End) {
+fn run_first(sandbox: &Sandbox, first: &Command, end: End, variety: Variety) {
     let mut run = first.start(sandbox, first.launcher, 0, (first.out, "--state-dir state --keep-state"));
     if end == End::KilledWhileReading {
+        run.submit.iter_mut().filter(|_| variety == Variety::OpenStream).for_each(|words| *words += " --no-close");
         until("a batch", || {
             run.feed(sandbox);
+            if let Some(client) = run.client.as_mut().filter(|_| variety == Variety::OpenStream) {
+                return client.0.wait().unwrap().success();
+            }
             sandbox.node_folders("state").iter().any(|it| has_batches(it))
         });
         drop(run);
@@ -223,11 +233,13 @@ fn run_first(sandbox: &Sandbox, first: &Command, end: End) {
     }
 }
 
-/// What the cases of a test draw. Each kind includes those before it.
+/// What the cases of a test draw. All but the first have streams and further options.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Variety {
     Files,
     StreamsAndOptions,
+    /// A first command that is killed while it reads has acknowledged all of its stream, and has not closed it.
+    OpenStream,
     /// The first command has `--peers`, and one of them then loses its folder or its record.
     ForgetfulPeer,
 }
@@ -243,7 +255,7 @@ fn run_case(seed: u64, variety: Variety) -> (&'static str, i32) {
     sandbox.write("genome.fa", format!(">g\n{genome}\n"));
     GROUPS.iter().for_each(|group| write_reads(&sandbox, &genome, group, rng));
     let end = rng.choice([End::Kept, End::Kept, End::KilledWhileReading, End::KilledBeforePublishing]).unwrap();
-    run_first(&sandbox, &first, end);
+    run_first(&sandbox, &first, end, variety);
 
     let loss = (variety == Variety::ForgetfulPeer).then(|| {
         let lost = rng.choice(sandbox.node_folders("state")).unwrap().join(rng.choice(["", "record.json"]).unwrap());
@@ -329,6 +341,14 @@ fn so_it_does_with_streams_and_further_options() {
 #[test]
 fn so_it_does_if_only_the_other_peer_knows_of_the_first() {
     run_cases("0..60", Variety::ForgetfulPeer);
+}
+
+/// These seeds then submit other reads. Left to chance, their first command is seldom killed so late.
+#[test]
+fn other_reads_do_not_finish_a_stream_that_the_first_command_has_left_open() {
+    for seed in [102_134, 300_269, 302_062] {
+        assert_eq!(run_case(seed, Variety::OpenStream), ("changed", 75));
+    }
 }
 
 fn run_cases(usual_seeds: &str, variety: Variety) {
