@@ -171,6 +171,7 @@ not in this repository, since the tests have taken their place.
 - [The example script failed a sound job beside an earlier job's mark](example-script-fails-beside-an-old-serving-mark.md)
 - [The example script ran a job again that had been stopped in a full OUT](example-script-runs-a-job-again-that-was-stopped-in-a-full-out.md)
 - [A stopped job is run again, or finished by a node that was cut off](example-script-runs-a-stopped-job-again.md)
+- [The example script could send SIGTERM to an unrelated process](example-script-signals-a-stale-process-number.md)
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
 - [A disk that failed as its node started gave exit code 1](failing-disk-at-the-start-asks-for-no-retry.md)
 - [One error of a disk made `matrix` exit with 1](failing-disk-refuses-a-matrix.md)
@@ -281,6 +282,7 @@ not in this repository, since the tests have taken their place.
 - [A job that was killed just after publishing could not be resumed](killed-after-publishing-does-not-resume.md)
 - [A command on kept state that was killed just after publishing did not resume](killed-after-publishing-from-kept-state-does-not-resume.md)
 - [A job that was resumed with another OUT, and killed while it cleared its state away, left its batches](killed-clearing-of-a-job-with-a-new-out-is-not-finished.md)
+- [A killed node that was slow to end kept its command from resuming](killed-node-that-is-slow-to-end-refuses-the-resume.md)
 - [A job that was killed while it cleared its state away left its batches for good](killed-while-clearing-away-leaves-the-reads-for-good.md)
 - [Large, edited contigs of an old assembly stayed in another host's OUT](large-edited-contigs-stay-on-another-host.md)
 - [A large rack held both copies of files that only it could read](large-rack-holds-both-copies-of-local-files.md)
@@ -441,6 +443,7 @@ not in this repository, since the tests have taken their place.
 - [A paused host exited with 0 beside the contigs of another host's differing copy](paused-host-succeeds-with-the-contigs-of-another-hosts-copy.md)
 - [A host that was away exited with 0 for the evaluation of another host's copy of the assembly](paused-host-succeeds-with-the-evaluation-of-another-hosts-assembly.md)
 - [A paused job said why again and again](paused-job-says-why-again-and-again.md)
+- [A peer without its record assembled the kept stream of the last sample](peer-without-its-record-assembles-the-kept-stream.md)
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
 - [`--peers` with the hosts in another order drew a new job beside the saved one](peers-in-another-order-draw-a-new-job-without-a-word.md)
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
@@ -467,6 +470,7 @@ not in this repository, since the tests have taken their place.
 - [Notes that were never synced came back empty, and stranded the acknowledged batches](power-cut-under-srun-loses-acknowledged-reads.md)
 - [A private mount of FUSE was refused as open to others](private-mount-of-fuse-is-refused-as-open-to-others.md)
 - [A private USB disk was refused as open to others](private-usb-disk-is-refused-as-open-to-others.md)
+- [A prolog that printed a line hid a lost host from the example script](prolog-that-prints-hides-a-lost-host.md)
 - [A publisher exited with 75, though its OUT held the job's result and other nodes had exited with 0](publisher-fails-though-its-result-is-in-out.md)
 - [`query` could never succeed if one request took a node over 9 s](query-can-never-succeed-if-a-lookup-takes-over-nine-seconds.md)
 - [A running client did not follow a job whose last run had lacked two tasks](query-follows-two-absent-tasks-to-one-address.md)
@@ -546,6 +550,7 @@ not in this repository, since the tests have taken their place.
 - [The second of two hosts still published again after a success, if the job had been resumed](second-host-still-marks-a-resumed-jobs-result.md)
 - [A second submission dropped the reads of a suspended job](second-submission-drops-the-reads-of-a-suspended-job.md)
 - [A second submission splits a running job, or cuts off its clients](second-submission-splits-a-running-stream-job.md)
+- [The seeded test of two commands hung in one of some thousand cases](seeded-test-of-two-commands-hangs.md)
 - [Separate jobs in the tasks of one step each took all of its memory](separate-jobs-of-one-step-each-take-all-of-its-memory.md)
 - [A job with `--serve` on two hosts could fail when the second was lost](serving-job-does-not-outlive-its-second-host.md)
 - [A job whose result was whole failed, because it could not make further copies of it](serving-job-fails-at-stop-beside-gathered-parts.md)

@@ -28,7 +28,7 @@ use tracing::Level;
 use crate::args::Job;
 use crate::client::progress;
 use crate::exit::{PANICKED, Panicked, TRY_AGAIN, Transient};
-use crate::lock::TIME_TO_DIE;
+use crate::lock::TIME_FOR_ORPHANS;
 use crate::node::{self, PlatformHook};
 use crate::record::{Claims, Cleanup, Found, Identity, Launcher, NodeDisk, Placement, Scope, Stage, Survey, upgrade};
 use crate::resources::Resources;
@@ -179,7 +179,7 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     }
     ensure!(getppid() == Pid::from_raw(launcher as i32), "the launcher is gone");
     let state = StateDir::create(&args.state_dir)?;
-    let _lock = state.lock_node(args.rank, TIME_TO_DIE)?;
+    let _lock = state.lock_node(args.rank, TIME_FOR_ORPHANS)?;
     let disk = Arc::new(NodeDisk::open(&state, &placement, args.rank)?);
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));

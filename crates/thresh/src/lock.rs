@@ -10,6 +10,9 @@ use thresh_files::{Access, Lock};
 /// How long to wait for a lock that another process holds. A killed process keeps its locks until its memory has been
 /// freed, and a script may run the command again before that.
 pub const TIME_TO_DIE: Duration = Duration::from_secs(2);
+/// The same for a node's lock in a folder that a local job has all to itself. Its holder has lost its launcher and so is dying, but
+/// may first have to finish a sync.
+pub const TIME_FOR_ORPHANS: Duration = Duration::from_secs(30);
 /// What a lock is called if it is on a whole folder.
 pub const WHOLE: &str = "all";
 

@@ -16,7 +16,7 @@ use thresh_reads::{Input, Stamp};
 
 use super::{Found, Identity, Launcher, Record, Stage};
 use crate::end::End;
-use crate::lock::TIME_TO_DIE;
+use crate::lock::TIME_FOR_ORPHANS;
 use crate::state::{NodeDir, StateDir};
 
 /// Deals with the folders of a command's job, and of the others with its name.
@@ -39,7 +39,7 @@ impl Cleanup {
         let mut ends = Vec::new();
         for folder in self.folders_in(state)?.into_iter().filter(|it| Some(it.id) != self.id) {
             let Some(node) = folder.node.filter(|&node| is_local || node == own) else { continue };
-            let _lock = is_local.then(|| state.lock_node(node, TIME_TO_DIE)).transpose()?;
+            let _lock = is_local.then(|| state.lock_node(node, TIME_FOR_ORPHANS)).transpose()?;
             let Some(found) = self.read(&folder)? else { continue };
             let Ok(_lock) = self.lock_task(state, &folder) else { continue };
             ends.extend(found.is_spent().then(|| (folder.clone(), found.record.clone())));

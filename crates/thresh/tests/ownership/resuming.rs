@@ -71,3 +71,17 @@ fn a_run_on_kept_reads_reports_no_fault_though_the_last_was_still_syncing_as_it_
     sandbox.run(&format!("{job} --force"));
     assert_eq!(sandbox.json("out/run.json")["faults"], serde_json::json!([]));
 }
+
+/// A node that is killed within a sync keeps its lock until the disk has answered.
+#[test]
+fn a_local_job_waits_for_a_killed_node_that_is_slow_to_end() {
+    let sandbox = crate::common::Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let dying = thresh_files::Lock::try_take(&sandbox.path(""), "node-1", thresh_files::Access::Exclusive).unwrap();
+    let mut job =
+        sandbox.start_watched("assemble -k 21 --min-count 1 --unitigs -t 2 --nodes 2 --state-dir . -o out 0.fq");
+    crate::common::until("it has found the lock", || sandbox.has_seen("locked"));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    drop(dying);
+    assert!(job.0.wait().unwrap().success() && !sandbox.logs().contains("is in use"));
+}
