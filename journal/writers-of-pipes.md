@@ -17,4 +17,4 @@ It had been taken for granted that nothing tells the two ends apart. That holds 
 
 - **The topmost writer's.** In `{ grep x a || true; } | thresh`, both `grep` and its shell have the pipe open, and the user has said which of them decides.
 - **Only that of all.** `sleep 1000 > fifo &` keeps a named pipe open between its true writers, and is killed to close it.
-- **None further up.** A program before `head` fails as a matter of course. So `| cat` is also the way to vouch for a pipe.
+- **None further up.** A program before `head` fails as a matter of course. A shell that [passes that failure on](bugs/head-in-a-substitution-is-refused-under-pipefail.md) is excused too.

@@ -1,9 +1,13 @@
-# Reads from `head` are refused under `pipefail` (open)
+# The first reads of a file were refused as cut under `pipefail`
 
-**Found by.** An independent tester of the reads, a model, at `a13c4aef`.
+**Found by.** An independent tester of the formats, a model.
 
-**How it showed.** Such a subsample was refused, and the advised `| cat` did not help. `4d8eec97` reads it.
+**How it showed.** In a script with `set -o pipefail`, such as any rule of Snakemake, `<(zcat reads.gz | head -n 20000)` was refused. So it was with the `| cat` that the message advised. `4d8eec97` had read it.
 
-**Cause.** The subshell exits with 141, which counts as a failed writer.
+**Cause.** [The topmost writer](../writers-of-pipes.md) is the shell there, and it passes on the SIGPIPE of `zcat` as the code 141.
 
-**Test.** None yet.
+**Fix.** That code is no failure. A writer that is itself killed by SIGPIPE, as `tee` may be, has still failed. The message advises `|| true`, which works under any option of the shell.
+
+**Test.** `the_first_reads_of_a_file_are_taken_from_head_under_pipefail`.
+
+**Cost.** A script that `set -e` ends early at such a pipeline passes for whole.

@@ -113,7 +113,7 @@ pub enum AlignmentError {
     LacksRecords(u64),
     #[error(
         "has no checksum of the sequence {0:?}, so a wrong --cram-reference would give wrong reads. If you are sure of the \
-         reference, put the @SQ lines of `samtools dict FASTA` into the header, in its order, with `samtools reheader`"
+         reference, write the file anew with `samtools view -C -T FASTA`"
     )]
     NoChecksum(String),
     #[error(

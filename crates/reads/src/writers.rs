@@ -17,6 +17,10 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 /// A program may close its output, and then take seconds to exit. One that runs for longer than this has closed it on purpose.
 const TIME_TO_EXIT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
+/// The same for a program that has started this one, and so is likely to be waiting for it.
+const ANCESTORS_TIME_TO_EXIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+/// Under `pipefail`, a shell exits with this if a program such as `head` has had enough of the one before it.
+const CODE_OF_ENOUGH: i32 = 128 + libc::SIGPIPE;
 /// The numbers of two fields of `/proc/PID/stat`.
 const PARENT: usize = 4;
 const EXIT_STATUS: usize = 52;
@@ -49,7 +53,8 @@ impl Writers {
 
     /// Fails if all have failed, once the pipe has ended. Beside a sound one, another may only have kept the pipe open until it was killed.
     pub fn ensure_success(&mut self) -> io::Result<()> {
-        let failures = self.0.iter().map(|writer| Some((&writer.name, writer.end().filter(|it| !it.success())?)));
+        let is_failure = |status: &ExitStatus| !matches!(status.code(), Some(0 | CODE_OF_ENOUGH));
+        let failures = self.0.iter().map(|writer| Some((&writer.name, writer.end().filter(is_failure)?)));
         let Some((name, status)) = failures.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
             // The end may be read again, and is then not waited for.
             self.0.clear();
@@ -57,7 +62,7 @@ impl Writers {
         };
         let complaint = format!(
             "the program that wrote to it, `{name}`, has failed ({status}), so it may be cut short. Run that again; if you know \
-             its output to be whole, pipe it in through `cat`"
+             its output to be whole, write it as `(COMMAND || true)`"
         );
         Err(io::Error::new(ErrorKind::BrokenPipe, complaint))
     }
@@ -72,11 +77,9 @@ impl Writer {
 
     /// How it has ended, as far as the system tells. One that still runs shows as a success.
     fn end(&self) -> Option<ExitStatus> {
-        // A process that has started this one is likely to be waiting for it.
-        if std::iter::successors(Some(std::process::id() as i32), |&pid| field(pid, PARENT)).all(|pid| pid != self.pid)
-        {
-            await_readable(&self.descriptor, Some(&TIME_TO_EXIT));
-        }
+        let mut ancestors = std::iter::successors(Some(std::process::id() as i32), |&pid| field(pid, PARENT));
+        let limit = if ancestors.any(|pid| pid == self.pid) { ANCESTORS_TIME_TO_EXIT } else { TIME_TO_EXIT };
+        await_readable(&self.descriptor, Some(&limit));
         let while_listed = field(self.pid, EXIT_STATUS);
         self.status_once_gone().or(while_listed).map(ExitStatus::from_raw)
     }

@@ -339,7 +339,7 @@ fn a_reference_that_nothing_verifies_is_refused_until_the_header_vouches_for_it(
 
     let cram = run.convert("sort -O cram,multi_seq_per_slice=1");
     run.samtools("reheader -i bare.sam converted");
-    assert!(complaint(&cram).contains("samtools dict"));
+    assert!(complaint(&cram).contains("samtools view -C -T"));
     run.samtools("reheader -i vouching.sam converted");
     run.assert_read(&cram, "with the checksums of the user's reference");
 

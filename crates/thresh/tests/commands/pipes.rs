@@ -49,6 +49,33 @@ fn no_command_takes_a_pipe_whose_writer_has_failed_between_two_records() {
     assert!(job.0.wait().unwrap().success());
 }
 
+/// Runs a script of bash in which `$0` is thresh, and gives what all of its processes have said.
+fn run_in_bash(sandbox: &Sandbox, script: &str) -> String {
+    let mut shell = Command::new("bash");
+    shell.args(["-c", script, env!("CARGO_BIN_EXE_thresh")]).current_dir(sandbox.path(""));
+    String::from_utf8(shell.output().unwrap().stderr).unwrap()
+}
+
+#[test]
+fn the_first_reads_of_a_file_are_taken_from_head_under_pipefail() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(8000));
+    let script = "exec bash -c 'set -o pipefail; cat reads.fq | head -n 8000'";
+    let output = run_after(&sandbox, script, &format!("{COUNT} -o out -"));
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(sandbox.json("out/run.json")["reads"], 2000);
+}
+
+/// Nobody collects the writer meanwhile, so any version of Linux tells how it has ended.
+#[test]
+fn a_writer_that_has_started_thresh_and_fails_just_after_closing_the_pipe_is_noticed() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(8000));
+    let writer = format!("exec > >(\"$0\" {COUNT} -o out -); cat reads.fq; exec >&-; sleep 0.2; exit 3");
+    let said = run_in_bash(&sandbox, &format!("exec cat <({writer})"));
+    assert!(said.contains("`bash`, has failed") && !sandbox.path("out/run.json").exists(), "{said}");
+}
+
 #[test]
 fn a_compressed_pipe_without_reads_is_no_lane_though_such_a_file_is() {
     let sandbox = Sandbox::new();
