@@ -6,19 +6,20 @@
 //!
 //! Tiny writes would be slow, so a bucket that has no chunk large enough to be a write buffer gets one even from a full
 //! pool. Together these buffers take at most a quarter of the pool, or one disk block each. They are not evicted until the
-//! buckets are [sealed](Buckets::seal).
+//! buckets are [sealed](Buckets::seal). Buckets that are too many for that spill in [groups](crate::groups).
 //!
 //! Tasks are expected to read the buckets in ascending order. Each read therefore asks the disk for a later bucket too.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use thresh_dna::prefetch;
 
 use crate::file::Extent;
+use crate::groups::{Group, Groups};
 use crate::pages::SMALL_PAGE;
 use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
@@ -28,6 +29,8 @@ const LARGE_CHUNK_BYTES: usize = 128 << 10;
 const BULK_CHUNK_BYTES_MAX: usize = 1 << 20;
 /// The least and the greatest size of a write buffer.
 const WRITE_BUFFER_BYTES: (usize, usize) = (4 << 10, LARGE_CHUNK_BYTES);
+/// Buckets spill in groups if there are more than so many, and their write buffers would have the least size.
+const MOST_UNGROUPED: usize = 256;
 /// The least and the greatest size of a chunk in buckets whose final size is not known.
 const GROWING_CHUNK_BYTES: (usize, usize) = (256, 64 << 10);
 /// How far ahead of a reader a spilled bucket is prefetched, so that the disk works while the reader does.
@@ -56,6 +59,9 @@ pub struct Buckets {
     recycled: Mutex<Vec<Chunk>>,
     /// The number of large chunks that were slow to allocate, less the number that were fast.
     slow_allocations: AtomicIsize,
+    groups: Option<Box<Groups>>,
+    /// Whether the disk has failed while a group was being emptied.
+    has_lost_records: AtomicBool,
 }
 
 struct Shared {
@@ -69,6 +75,8 @@ struct Content {
     /// Each holds the records of one chunk, and their padding.
     spilled: Vec<Extent>,
     bytes: usize,
+    /// How often the bucket has been emptied. Records in a group count only if they are of this generation.
+    generation: u32,
     /// Whether the pool lists this bucket as evictable.
     is_registered: bool,
 }
@@ -77,17 +85,22 @@ impl Buckets {
     /// So many empty buckets of any size, with the priority [`Priority::High`].
     pub fn new(count: usize, pool: &Arc<Pool>) -> Self {
         let bucket = |_| Arc::new(Shared { pool: pool.clone(), content: Mutex::default() });
-        let share = usize::try_from(pool.limit() / count.max(1) as u64).unwrap_or(usize::MAX);
+        let share = |buffers: usize| usize::try_from(pool.limit() / 4 / buffers.max(1) as u64).unwrap_or(usize::MAX);
+        let are_too_many = count > MOST_UNGROUPED && share(count) < WRITE_BUFFER_BYTES.0;
+        let groups = are_too_many.then(|| Box::new(Groups::of(count, pool)));
+        let buffers = groups.as_ref().map_or(count, |groups| groups.span);
         Self {
             buckets: (0..count).map(bucket).collect(),
             tails: (0..count).map(|_| AtomicUsize::new(0)).collect(),
             pool: pool.clone(),
             priority: Priority::High,
             chunk_bytes: None,
-            write_buffer_bytes: (share / 4).clamp(WRITE_BUFFER_BYTES.0, WRITE_BUFFER_BYTES.1),
+            write_buffer_bytes: share(buffers).clamp(WRITE_BUFFER_BYTES.0, WRITE_BUFFER_BYTES.1),
             padding: 0,
             recycled: Mutex::default(),
             slow_allocations: AtomicIsize::new(0),
+            groups,
+            has_lost_records: AtomicBool::new(false),
         }
     }
 
@@ -124,12 +137,13 @@ impl Buckets {
         let shared = &self.buckets[bucket];
         let mut content = shared.content.lock();
         if !content.append(records) {
-            self.make_room(&mut content, records.len())?;
-            if !content.append(records) {
-                content.spilled.push(self.pool.spill(&[records, &vec![0; self.padding]].concat())?);
-            }
-            if !std::mem::replace(&mut content.is_registered, true) {
-                self.pool.register(shared, Queue::of(self.priority));
+            let may_spill = self.groups.is_none() || 2 * records.len() > self.write_buffer_bytes;
+            if !self.append_elsewhere(shared, &mut content, records, may_spill)? {
+                // A group is always locked before its buckets.
+                drop(content);
+                let group = self.groups.as_ref().expect("only they need not spill").lock(bucket);
+                content = shared.content.lock();
+                group.append(bucket, content.generation, records)?;
             }
         }
         content.bytes += records.len();
@@ -140,16 +154,32 @@ impl Buckets {
         Ok(())
     }
 
-    /// Makes room for so many bytes in a bucket, unless the pool is full and they are best written to disk at once.
-    fn make_room(&self, content: &mut Content, bytes: usize) -> io::Result<()> {
+    /// Appends records that do not fit in the last chunk. Gives `false` if the pool is full, unless it `may_spill`.
+    fn append_elsewhere(&self, shared: &Arc<Shared>, content: &mut Content, records: &[u8], may_spill: bool) -> io::Result<bool> {
+        match self.next_chunk(content, records.len()) {
+            Some(chunk) => content.chunks.push(chunk),
+            None if may_spill => self.ready_write_buffer(content, records.len())?,
+            None => return Ok(false),
+        }
+        if !content.append(records) {
+            content.spilled.push(self.pool.spill(&[records, &vec![0; self.padding]].concat())?);
+        }
+        if !std::mem::replace(&mut content.is_registered, true) {
+            self.pool.register(shared, Queue::of(self.priority));
+        }
+        Ok(true)
+    }
+
+    fn next_chunk(&self, content: &Content, bytes: usize) -> Option<Chunk> {
         let (least, greatest) = GROWING_CHUNK_BYTES;
         let greatest = if self.pool.is_short() { LARGE_CHUNK_BYTES } else { greatest };
         let usual = self.chunk_bytes.unwrap_or_else(|| (content.bytes / 2).next_power_of_two().clamp(least, greatest));
         let capacity = usual.max(bytes + self.padding);
-        if let Some(chunk) = self.reuse_chunk(capacity).or_else(|| self.allocate_chunk(capacity)) {
-            content.chunks.push(chunk);
-            return Ok(());
-        }
+        self.reuse_chunk(capacity).or_else(|| self.allocate_chunk(capacity))
+    }
+
+    /// Makes the last chunk an empty write buffer, unless so many bytes are best written to disk at once.
+    fn ready_write_buffer(&self, content: &mut Content, bytes: usize) -> io::Result<()> {
         if let Some(last) = content.chunks.last_mut().filter(|last| last.bytes.capacity() >= self.write_buffer_bytes) {
             if last.len > 0 {
                 content.spilled.push(self.pool.spill(last.padded())?);
@@ -199,7 +229,29 @@ impl Buckets {
         if !self.pool.is_short() {
             return;
         }
-        for shared in &self.buckets {
+        self.groups.iter().for_each(|groups| groups.seal());
+        self.seal_each(&self.buckets);
+    }
+
+    /// Gives a bucket, and the others of its group, the records that have been spilled together. No more are while the group is held.
+    fn ungroup(&self, bucket: usize) -> io::Result<Option<Group<'_>>> {
+        let group = self.groups.as_ref().map(|groups| groups.lock(bucket));
+        if let Some(group) = group.as_ref().filter(|it| !it.is_empty()) {
+            let moved = group.drain(|bucket, generation, records| {
+                let (shared, mut content) = (&self.buckets[bucket], self.buckets[bucket].content.lock());
+                if content.generation == generation && !content.append(records) {
+                    self.append_elsewhere(shared, &mut content, records, true)?;
+                }
+                Ok(())
+            });
+            moved.inspect_err(|_| self.has_lost_records.store(true, Relaxed))?;
+            self.seal_each(&self.buckets[group.buckets.start..group.buckets.end.min(self.count())]);
+        }
+        if self.has_lost_records.load(Relaxed) { Err(crate::cell::lost()) } else { Ok(group) }
+    }
+
+    fn seal_each(&self, buckets: &[Arc<Shared>]) {
+        for shared in buckets {
             let mut content = shared.content.lock();
             let Some(last) = content.chunks.last_mut() else { continue };
             last.role = Role::Storage;
@@ -217,7 +269,7 @@ impl Buckets {
     /// Empties a bucket and gives all its records in memory. This suits buckets that are small beside the pool.
     pub fn take(&self, bucket: usize) -> io::Result<Bucket> {
         self.read_ahead_of(bucket);
-        let (mut chunks, spilled) = self.take_content(bucket);
+        let (mut chunks, spilled) = self.ungroup(bucket).map(|_group| self.take_content(bucket))?;
         spilled.iter().skip(1).for_each(Extent::prefetch);
         for extent in spilled {
             let mut chunk = self.new_chunk(extent.len(), self.pool.reserve(extent.len())?);
@@ -235,6 +287,7 @@ impl Buckets {
         mut visit: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         self.recycled.lock().clear();
+        self.ungroup(bucket)?;
         self.read_ahead_of(bucket);
         // Chunks are taken one by one, so that the rest can still be evicted.
         let pop = || self.buckets[bucket].content.lock().chunks.pop();
@@ -245,6 +298,7 @@ impl Buckets {
     /// Like [`Buckets::drain`], but it leaves the records where they are. The bucket is locked meanwhile, so `visit`
     /// must not wait for other threads.
     pub fn scan(&self, bucket: usize, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+        self.ungroup(bucket)?;
         self.read_ahead_of(bucket);
         let content = self.buckets[bucket].content.lock();
         content.chunks.iter().filter(|chunk| chunk.len > 0).for_each(|chunk| visit(chunk.padded()));
@@ -292,7 +346,7 @@ impl Buckets {
 
     fn take_content(&self, bucket: usize) -> (Vec<Chunk>, Vec<Extent>) {
         let mut content = self.buckets[bucket].content.lock();
-        content.bytes = 0;
+        (content.bytes, content.generation) = (0, content.generation.wrapping_add(1));
         content.chunks.retain(|chunk| chunk.len > 0);
         (std::mem::take(&mut content.chunks), std::mem::take(&mut content.spilled))
     }
@@ -354,6 +408,7 @@ impl Evictable for Shared {
             chunks.drain(first..evicted);
             evicted = first;
         }
+        chunks.shrink_to_fit();
         *is_registered = false;
         Ok(true)
     }

@@ -197,7 +197,7 @@ impl<T: Spill> Evictable for Shared<T> {
     }
 }
 
-fn lost() -> io::Error {
+pub(crate) fn lost() -> io::Error {
     io::Error::other("a value was lost to an earlier failure of the disk that it was spilled to")
 }
 

@@ -27,6 +27,7 @@ mod buckets;
 mod cache;
 mod cell;
 mod file;
+mod groups;
 mod heap;
 mod pages;
 mod pool;

@@ -65,6 +65,44 @@ fn buckets_keep_every_record_while_threads_append_and_evict() {
 }
 
 #[test]
+fn more_buckets_than_the_pool_has_write_buffers_for_keep_their_records_and_the_limit() {
+    for (count, limit) in [(3000, 1 << 20), (40_000, 2 << 20)] {
+        let dir = tempfile::tempdir().unwrap();
+        let pool = Pool::new(limit, dir.path());
+        let (buckets, mut expected) = (&Buckets::new(count, &pool), vec![Vec::new(); count]);
+        let appends = |thread| {
+            let mut rng = fastrand::Rng::with_seed(thread as u64);
+            (0..50_000).map(move |at| (rng.usize(..count), rng.u32(4..if at % 1000 == 0 { 50_000 } else { 300 })))
+        };
+        let on_threads = |work: &(dyn Fn(usize) + Sync)| {
+            std::thread::scope(|scope| (0..4).for_each(|thread| drop(scope.spawn(move || work(thread)))));
+            assert!(pool.reserved_bytes() <= limit, "{} of {limit}", pool.reserved_bytes());
+        };
+        on_threads(&|thread| appends(thread).for_each(|(bucket, len)| buckets.append(bucket, &record(len)).unwrap()));
+        (0..4).flat_map(appends).for_each(|(bucket, len)| expected[bucket].push(len));
+        for bucket in (0..count).step_by(7) {
+            buckets.clear(bucket);
+            expected[bucket].clear();
+        }
+        expected.iter_mut().for_each(|it| it.sort_unstable());
+        let take = |bucket| {
+            let (bytes, mut found) = (buckets.bytes(bucket), Vec::new());
+            buckets.take(bucket).unwrap().slices().for_each(|records| lengths(records, &mut found));
+            assert_eq!(found.iter().sum::<u32>() as usize, bytes);
+            found.sort_unstable();
+            found
+        };
+        on_threads(&|thread| {
+            for bucket in (thread..count).step_by(4) {
+                assert_eq!(take(bucket), expected[bucket]);
+                buckets.append(bucket, &record(500)).unwrap();
+            }
+        });
+        assert!((0..count).all(|bucket| take(bucket) == [500]));
+    }
+}
+
+#[test]
 fn a_request_evicts_only_what_has_a_lower_priority() {
     let dir = tempfile::tempdir().unwrap();
     let pool = Pool::new(100 << 10, dir.path());
