@@ -8,7 +8,7 @@
 
 **Fix.** Files get the rest.
 
-**Test.** A case of `a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded_for_reads`.
+**Test.** A case of `a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_for_reads`.
 
 **Independent check.** The original case passed. A file and a pipe that both had a later window of 128M were refused with up to 550M, and
 ran in 339M when given 800M.

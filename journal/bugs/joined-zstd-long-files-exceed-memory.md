@@ -10,7 +10,7 @@
 free, as that of a pipe does. Finding all frames beforehand would take a read for each block. An assembly is small enough for that, so
 the longest window of all its frames is counted.
 
-**Test.** `a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded_for_reads`.
+**Test.** `a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_for_reads`.
 
 **Cost.** In little memory, such a file of reads is refused once its long window is reached. A long window
 is counted as the next power of two, since a decoder can be held to no other bound.

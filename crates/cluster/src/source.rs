@@ -115,7 +115,7 @@ pub struct FileFacts {
     /// The size of the text. It is exact for uncompressed files, and a guess for compressed ones.
     pub likely_text_bytes: u64,
     /// What their decoders need, if they were compressed with long windows.
-    pub(crate) long_window_bytes: u64,
+    pub long_window_bytes: u64,
     /// See [`Input::container_bases`].
     #[serde(default)]
     pub(crate) container_bases: u64,

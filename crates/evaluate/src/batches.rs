@@ -14,7 +14,7 @@ use thresh_assembly::{Checkpoint, Context, Role};
 use thresh_exchange::{Interrupted, Post, Result, Sink, Team};
 use thresh_graph::shuffle::{self, BucketLayout, Compact};
 use thresh_pool::{Pool, SpillCell};
-use thresh_reads::{Batch, InputError, Labels, for_each_fasta_batch, long_window_bytes};
+use thresh_reads::{Batch, InputError, Labels, for_each_fasta_batch, longest_window_bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The reason why the assemblies cannot be evaluated, in words for the user.
@@ -92,7 +92,7 @@ pub fn save(
         let mut extent = Extent { assembly: files[file].assembly, ..Extent::default() };
         let version = || thresh_reads::Stamp::of(path).ok();
         let before = version();
-        let _window = team.pool().reserve(long_window_bytes(path) as usize)?;
+        let _window = team.pool().reserve(longest_window_bytes(path, &|| ()) as usize)?;
         let read = for_each_fasta_batch(path, batch_letters.clamp(1, MOST_LETTERS), |labels, batch| {
             let ordinal = extent.batches;
             extent.batches += 1;

@@ -155,7 +155,13 @@ impl Buckets {
     }
 
     /// Appends records that do not fit in the last chunk. Gives `false` if the pool is full, unless it `may_spill`.
-    fn append_elsewhere(&self, shared: &Arc<Shared>, content: &mut Content, records: &[u8], may_spill: bool) -> io::Result<bool> {
+    fn append_elsewhere(
+        &self,
+        shared: &Arc<Shared>,
+        content: &mut Content,
+        records: &[u8],
+        may_spill: bool,
+    ) -> io::Result<bool> {
         match self.next_chunk(content, records.len()) {
             Some(chunk) => content.chunks.push(chunk),
             None if may_spill => self.ready_write_buffer(content, records.len())?,

@@ -1,9 +1,7 @@
 //! Recognises compressed streams by their first bytes, and decompresses them.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use liblzma::stream as xz;
 use sirocco::Format;
@@ -94,38 +92,6 @@ fn xz_window_bytes(head: &[u8]) -> Option<u64> {
 fn xz_decoder(window_bytes: u64) -> Result<xz::Stream, xz::Error> {
     const STATE_BYTES: u64 = 1 << 20;
     xz::Stream::new_stream_decoder(window_bytes + STATE_BYTES, xz::CONCATENATED)
-}
-
-/// The same as [`long_window_of`] for all frames of a file, as far as that is sound zstd. It takes one short read for each block.
-pub fn longest_window_of(file: &File) -> u64 {
-    let end_of_frame = |start: u64| {
-        let word_at = |offset: u64| {
-            let mut bytes = [0; 4];
-            file.read_exact_at(&mut bytes, offset).ok().map(|()| u64::from(u32::from_le_bytes(bytes)))
-        };
-        let flags = match word_at(start)? {
-            0x184d_2a50..=0x184d_2a5f => return Some(start + 8 + word_at(start + 4)?),
-            0xfd2f_b528 => word_at(start + 4)? as usize & 0xff,
-            _ => return None,
-        };
-        // The header goes on with the window, the dictionary and the size of the content, each of which may be absent.
-        let single_segment = flags as u64 >> 5 & 1;
-        let mut end = start + 6 - single_segment + [0, 1, 2, 4][flags & 3] + [single_segment, 2, 4, 8][flags >> 6];
-        loop {
-            let block = word_at(end - 1)? >> 8;
-            let (is_last, is_one_repeated_byte) = (block & 1 == 1, block >> 1 & 3 == 1);
-            end += 3 + if is_one_repeated_byte { 1 } else { block >> 3 };
-            if is_last {
-                let has_checksum = flags & 4 != 0;
-                return Some(end + 4 * u64::from(has_checksum));
-            }
-        }
-    };
-    let window_at = |start| {
-        let mut header = [0; 64];
-        file.read_at(&mut header, start).map_or(0, |count| long_window_of(&header[..count]))
-    };
-    std::iter::successors(Some(0), |&start| end_of_frame(start)).map(window_at).max().unwrap_or(0)
 }
 
 /// The memory that a decoder needs for the first frame of a zstd stream. It is `None` for any other stream.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
-use crate::compression::{Decompressed, longest_window_of};
+use crate::compression::Decompressed;
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Parser};
 use crate::window::{WINDOW_BYTES, Window};
@@ -28,12 +28,6 @@ pub struct Labels {
     pub repeated: usize,
     /// Whether the sequence of the last piece goes on in the next batch.
     pub is_cut: bool,
-}
-
-/// The memory that is needed to read an assembly that was compressed with a long window, as by `zstd --long`.
-/// It is 0 for any other, and for one that cannot be read.
-pub fn long_window_bytes(path: &Path) -> u64 {
-    thresh_files::open_input(path).map_or(0, |file| longest_window_of(&file))
 }
 
 /// Calls `deliver` with each batch of a FASTA file, in order. A batch has at most `batch_letters` new letters, and fewer

@@ -134,11 +134,6 @@ impl Input {
         self.container_bases
     }
 
-    /// Its text, given its bytes. A later frame of zstd may have a longer window than the first only if there is room for that.
-    pub(crate) fn decompress<'a>(&self, bytes: impl BufRead + Send + 'a) -> Result<Decompressed<'a>, Cause> {
-        Decompressed::within(bytes, self.long_window_bytes.max(crate::limits::file_window_bytes()))
-    }
-
     /// Its bytes from the start.
     pub(crate) fn buffered(&self) -> impl BufRead + Send {
         BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, FromStart::new(&self.file))

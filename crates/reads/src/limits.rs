@@ -18,7 +18,6 @@ const UNLIMITED_SPARE_BYTES: u64 = 16 << 30;
 static BATCH_LETTERS: AtomicUsize = AtomicUsize::new(BatchBuilder::MAX_BASES);
 static SLICE_TEXT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static PIPE_WINDOW_BYTES: AtomicU64 = AtomicU64::new(LONGEST_ZSTD_WINDOW_BYTES);
-static FILE_WINDOW_BYTES: AtomicU64 = AtomicU64::new(LONGEST_ZSTD_WINDOW_BYTES);
 static SPARE_BYTES: AtomicU64 = AtomicU64::new(UNLIMITED_SPARE_BYTES);
 static SCRATCH_FOLDER: RwLock<Option<PathBuf>> = RwLock::new(None);
 
@@ -44,16 +43,9 @@ pub fn limit_reading(batch_letters: u64, slice_text_bytes: u64) {
     SLICE_TEXT_BYTES.store(slice_text_bytes as usize, Relaxed);
 }
 
-/// Has zstd refused if it has a longer window than this where that is not known beforehand: in a pipe, or after the first
-/// frame of a file of reads.
-pub fn limit_unknown_windows(pipe_bytes: u64, file_bytes: u64) {
-    for (limit, bytes) in [(&PIPE_WINDOW_BYTES, pipe_bytes), (&FILE_WINDOW_BYTES, file_bytes)] {
-        limit.store(bytes.clamp(USUAL_ZSTD_WINDOW_BYTES, LONGEST_ZSTD_WINDOW_BYTES), Relaxed);
-    }
-}
-
-pub(crate) fn file_window_bytes() -> u64 {
-    FILE_WINDOW_BYTES.load(Relaxed)
+/// Has a pipe refused if it was compressed with a longer window than this.
+pub fn limit_windows_of_pipes(bytes: u64) {
+    PIPE_WINDOW_BYTES.store(bytes.clamp(USUAL_ZSTD_WINDOW_BYTES, LONGEST_ZSTD_WINDOW_BYTES), Relaxed);
 }
 
 pub(crate) fn pipe_window_bytes() -> u64 {

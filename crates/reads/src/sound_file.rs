@@ -2,7 +2,7 @@
 
 use std::thread::Scope;
 
-use crate::compression::Codec;
+use crate::compression::{Codec, Decompressed};
 use crate::error::{Cause, InputError};
 use crate::gzip::ParallelGzip;
 use crate::input::Input;
@@ -32,7 +32,7 @@ impl SoundFile {
         std::thread::scope(|scope| {
             let text = match self.parallel_text(scope) {
                 Some(text) => text,
-                None => Box::new(self.input.decompress(self.input.buffered())?),
+                None => Box::new(Decompressed::of_buffered(self.input.buffered())?),
             };
             let mut buffer = vec![0; WINDOW_BYTES];
             let mut window = Window::new(text, 0, &mut buffer);

@@ -73,9 +73,9 @@ impl<P: AsRef<Path>> Lane<P> {
                     has_workers = true;
                     Box::new(text)
                 } else if input.is_compressed() && threads_per_file >= 2 && input.size() >= 3 * SLICE_BYTES {
-                    Box::new(input.decompress(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
+                    Box::new(Decompressed::of_buffered(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
                 } else {
-                    Box::new(input.decompress(input.buffered()).map_err(|it| it.in_file(input.name()))?)
+                    Box::new(Decompressed::of_buffered(input.buffered()).map_err(|it| it.in_file(input.name()))?)
                 };
                 Ok(NamedText {
                     name: input.name().to_owned(),

@@ -3,11 +3,14 @@
 //! Large blocks lie in a heap that [keeps freed pages](crate::allocator) up to a ceiling. Unless memory is very short, those
 //! are huge pages, and the ones that the table will need are [touched ahead of time](AllocatorTuning).
 
+use std::cell::Cell;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 
 use thresh_cluster::{Config, Observer, SourceKind};
 
+use crate::look::Look;
 use crate::{allocator, machine};
 
 /// `mi_option_purge_delay`, which the bindings do not name.
@@ -84,17 +87,43 @@ fn set_purge_delay(milliseconds: std::ffi::c_long) {
 pub fn limit_reading(config: &Config) {
     let workload = config.workload(0);
     thresh_reads::limit_reading(workload.most_batch_bases(config.memory), workload.most_slice_bytes(config.memory));
+    let [for_pipe, for_file] = spare_for_decoders(config);
+    thresh_reads::limit_windows_of_pipes(for_pipe);
+    thresh_reads::set_scratch(&config.spill_dir, for_file);
+    thresh_reads::alignments::set_cram_reference(config.cram_reference.as_deref());
+}
+
+/// A later part of a file may have a longer window than its first. Finding those takes long, so it is done only if the node lacks
+/// room for the longest that there can be. Says whether it was.
+pub fn count_later_windows(config: &mut Config) -> bool {
+    let [_, for_file] = spare_for_decoders(config);
+    let is_short = for_file < thresh_reads::LONGEST_ZSTD_WINDOW_BYTES;
+    for input in config.inputs.iter_mut().filter(|it| is_short && it.kind != SourceKind::Stream) {
+        let bytes = input.files().files().map(|path| longest_window_bytes(path.as_ref())).sum();
+        if let SourceKind::File(facts) = &mut input.kind {
+            facts.long_window_bytes = facts.long_window_bytes.max(bytes);
+        }
+    }
+    is_short
+}
+
+/// See [`thresh_reads::longest_window_bytes`]. Each of its reads gets the time of a look.
+pub fn longest_window_bytes(path: &Path) -> u64 {
+    let look = Cell::new(None);
+    thresh_reads::longest_window_bytes(path, &|| look.set(Look::at_input(path)))
+}
+
+/// What the decoder of each pipe, and that of each file, may take beyond the least memory.
+fn spare_for_decoders(config: &Config) -> [u64; 2] {
     let files = |is_stream| {
         let inputs = config.inputs.iter().filter(|input| (input.kind == SourceKind::Stream) == is_stream);
         inputs.flat_map(|input| input.files().into_files()).count()
     };
     // All pipes are read at once, and each thread may be reading two files of mates. Files get what the pipes cannot use.
     let (pipes, open_files) = (files(true) as u64, files(false).min(2 * config.threads) as u64);
-    let spare = workload.spare_for_pipes(config.memory);
+    let spare = config.workload(0).spare_for_pipes(config.memory);
     let for_files = spare.saturating_sub(pipes * thresh_reads::LONGEST_ZSTD_WINDOW_BYTES);
-    thresh_reads::limit_unknown_windows(spare / pipes.max(1), for_files / open_files.max(1));
-    thresh_reads::set_scratch(&config.spill_dir, for_files / open_files.max(1));
-    thresh_reads::alignments::set_cram_reference(config.cram_reference.as_deref());
+    [spare / pipes.max(1), for_files / open_files.max(1)]
 }
 
 /// Decides on huge pages for the nodes that this process will start. They inherit the setting, and would have taken

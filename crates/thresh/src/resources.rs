@@ -11,6 +11,7 @@ use crate::args::Job;
 use crate::inputs::likely_letters;
 use crate::look::Look;
 use crate::machine;
+use crate::memory::{count_later_windows, longest_window_bytes};
 use crate::pipe_memory::PipeMemory;
 use crate::slurm_step::Step;
 
@@ -100,13 +101,15 @@ impl Resources {
         let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
         let assemblies = || config.spec.task.evaluated().iter();
         let letters = assemblies().map(|it| likely_letters(it)).sum();
-        let windows = assemblies().map(|it| thresh_reads::long_window_bytes(it)).sum();
+        let windows = assemblies().map(|it| longest_window_bytes(it)).sum();
         let share = self.memory.saturating_sub(pipes.bytes()) / self.nodes as u64;
         config.threads = self.threads.div_ceil(self.nodes);
+        let mut are_windows_counted = false;
         loop {
             config.memory = share.min(machine::memory_of_process(config.threads));
             config.send_budget =
                 send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
+            are_windows_counted = are_windows_counted || count_later_windows(config);
             let workload = config.workload(bases);
             let minimum = workload.minimum_to_evaluate(letters).max(workload.minimum_with_windows(windows));
             if config.memory >= minimum {

@@ -255,7 +255,7 @@ impl Fasta {
             }
             file
         } else {
-            let (mut text, mut offset) = (input.decompress(input.buffered())?, 0);
+            let (mut text, mut offset) = (Decompressed::of_buffered(input.buffered())?, 0);
             let mut file = limits::scratch_file().map_err(Cause::Scratch)?;
             while let count @ 1.. = text.read(offset, &mut buffer)? {
                 file.write_all(&buffer[..count]).map_err(Cause::Scratch)?;

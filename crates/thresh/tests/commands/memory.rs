@@ -448,7 +448,7 @@ fn the_long_window_of_reads_in_zstd_is_counted_for_a_file_and_bounded_for_a_pipe
 }
 
 #[test]
-fn a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded_for_reads() {
+fn a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_for_reads() {
     let sandbox = Sandbox::new();
     sandbox.write_shares_of_reads(1);
     write_with_long_window(&sandbox, "long.zst");
@@ -460,7 +460,8 @@ fn a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded
     let least = |job: &str| needed(&sandbox.fail(&format!("{job} --memory 8M")));
 
     let job = format!("assemble {UNITIGS} --force -o out --nodes 1 --threads 1 joined.zst");
-    assert!(sandbox.fail(&format!("{job} --memory {}M", least(&job))).contains("longer window than --memory"));
+    sandbox.run(&format!("{job} --memory {}M", least(&job)));
+    assert!(peaks(&sandbox)[0] <= least(&job) << 20, "{:?}", peaks(&sandbox));
     sandbox.run(&format!("{job} --memory {}M", least(&job) + 200));
     let mut beside_a_pipe = sandbox.command(&format!("{job} --memory 1G -"));
     assert!(beside_a_pipe.stdin(fs::File::open(sandbox.path("0.fq")).unwrap()).status().unwrap().success());
