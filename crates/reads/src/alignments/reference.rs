@@ -3,9 +3,8 @@
 //! The decoder needs whole sequences, and copies each once. They are loaded on demand, and all are dropped when one more would not
 //! fit. Each is compared with the length and the MD5 in the header of the CRAM file. Without that MD5, it serves only slices that have one of their own.
 
-use std::fs::File;
+use std::io;
 use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied};
-use std::io::{self, BufRead, BufReader, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,20 +15,14 @@ use noodles_fasta::record::Definition;
 use noodles_fasta::{Record, Repository};
 use parking_lot::RwLock;
 
-use super::Positioned;
-use crate::compression::{Codec, Decompressed};
+use super::genome::Fasta;
 use crate::error::{AlignmentError, Cause};
-use crate::input::Input;
 use crate::limits;
-use crate::parse::{Format, Parser};
-use crate::window::{Text, WINDOW_BYTES, Window};
 
 /// Reads may reach beyond the end of a sequence. These spaces count as N, and for no checksum.
 pub const PADDING: usize = 1 << 10;
 /// The room for the short sequences that one slice of a sorted file may span.
 const SHORT_SEQUENCES_BYTES: u64 = 32 << 20;
-
-const PROGRESS_BYTES: u64 = 8 << 20;
 
 static PATH: RwLock<Option<PathBuf>> = RwLock::new(None);
 
@@ -58,7 +51,7 @@ impl Dictionary {
         }
     }
 
-    fn number_of(&self, name: &[u8]) -> Option<usize> {
+    pub fn number_of(&self, name: &[u8]) -> Option<usize> {
         self.header.reference_sequences().get_index_of(name)
     }
 }
@@ -216,7 +209,6 @@ fn refusal(error: AlignmentError) -> io::Error {
 /// A reference that is gone or forbidden is the user's to mend. After any other failure to read it, another host may succeed.
 fn unusable(path: &Path, cause: Cause) -> io::Error {
     match cause {
-        Cause::Scratch(_) => io::Error::other(cause),
         Cause::Unreadable(error) if !matches!(error.kind(), NotFound | PermissionDenied | InvalidInput) => {
             io::Error::other(Cause::Unreadable(io::Error::other(format!("its reference, {}: {error}", path.display()))))
         }
@@ -226,84 +218,4 @@ fn unusable(path: &Path, cause: Cause) -> io::Error {
 
 fn wrong(path: &Path, detail: &str) -> io::Error {
     refusal(AlignmentError::WrongReference { path: path.to_owned(), detail: detail.to_owned() })
-}
-
-/// A plain FASTA file, with the offset of the first letter of each sequence of a [`Dictionary`].
-struct Fasta {
-    path: PathBuf,
-    file: File,
-    offsets: Vec<Option<u64>>,
-}
-
-impl Fasta {
-    /// Takes the offsets from the index of `samtools faidx` if there is one. A compressed file is unpacked into a scratch file.
-    fn open(path: &Path, dictionary: &Dictionary, on_progress: &dyn Fn() -> bool) -> Result<Self, Cause> {
-        let mut step = 0;
-        let mut pass = |offset: u64| {
-            let goes_on = std::mem::replace(&mut step, offset / PROGRESS_BYTES) == step || on_progress();
-            if goes_on { Ok(()) } else { Err(io::Error::other("the reading was called off")) }
-        };
-        let input = Input::open(path).map_err(|error| error.cause)?;
-        if input.has_alignments() || input.format() != Format::Fasta {
-            return Err(Cause::Unsupported { format: "no FASTA", remedy: "Give the FASTA file of the genome" });
-        }
-        let mut buffer = vec![0; WINDOW_BYTES];
-        let file = if input.codec() == Codec::Plain {
-            let file = input.file().try_clone()?;
-            if let Some(offsets) = offsets_in_index(path, dictionary) {
-                return Ok(Self { path: path.to_owned(), file, offsets });
-            }
-            file
-        } else {
-            let (mut text, mut offset) = (Decompressed::of_buffered(input.buffered())?, 0);
-            let mut file = limits::scratch_file().map_err(Cause::Scratch)?;
-            while let count @ 1.. = text.read(offset, &mut buffer)? {
-                file.write_all(&buffer[..count]).map_err(Cause::Scratch)?;
-                offset += count as u64;
-                pass(offset)?;
-            }
-            file
-        };
-        let (mut offsets, mut parser) =
-            (vec![None; dictionary.md5s.len()], Parser::from_start(Window::new(text_of(&file, 0), 0, &mut buffer))?);
-        while !parser.is_at_end()? {
-            parser.begin_record()?;
-            if let Some(number) = dictionary.number_of(parser.name()) {
-                offsets[number].get_or_insert(parser.offset());
-            }
-            while parser.fasta_letters(&mut ())? {
-                pass(parser.offset())?;
-            }
-        }
-        drop(parser);
-        Ok(Self { path: path.to_owned(), file, offsets })
-    }
-
-    /// Reads a sequence, but not much more of it than the `expected` letters.
-    fn read(&self, number: usize, expected: usize) -> Result<Option<Vec<u8>>, Cause> {
-        let Some(offset) = self.offsets[number] else { return Ok(None) };
-        let (mut buffer, mut letters) =
-            (vec![0; WINDOW_BYTES.min(expected + PADDING)], Vec::with_capacity(expected + PADDING));
-        let mut parser =
-            Parser::from_record(Window::new(text_of(&self.file, offset), offset, &mut buffer), Format::Fasta);
-        while letters.len() <= expected && parser.fasta_letters(&mut letters)? {}
-        Ok(Some(letters))
-    }
-}
-
-/// Reads the index beside a FASTA file line by line, since a draft genome may have millions of sequences.
-fn offsets_in_index(fasta: &Path, dictionary: &Dictionary) -> Option<Vec<Option<u64>>> {
-    let mut offsets = vec![None; dictionary.md5s.len()];
-    for line in BufReader::new(thresh_files::open_to_read(&fasta.with_added_extension("fai")).ok()?).split(b'\n') {
-        for entry in noodles_fasta::fai::io::Reader::new(&line.ok()?[..]).read_index().ok()?.as_ref() {
-            if let Some(number) = dictionary.number_of(entry.name()) {
-                offsets[number] = Some(entry.position());
-            }
-        }
-    }
-    Some(offsets)
-}
-
-fn text_of(file: &File, offset: u64) -> Decompressed<'_> {
-    Decompressed::Plain(Box::new(Positioned::new(file, offset)))
 }

@@ -497,6 +497,32 @@ fn large_containers_and_many_scaffolds_of_cram_keep_within_the_least_memory() {
 }
 
 #[test]
+fn a_compressed_reference_of_cram_needs_no_room_on_the_disk() {
+    let (sandbox, rng) = (Sandbox::new(), &mut fastrand::Rng::with_seed(1));
+    let (mut genome, mut header, mut records) = (Vec::new(), String::new(), String::new());
+    for (number, length) in [900_000, 300, 500, 1_500_000, 70_000].into_iter().enumerate() {
+        let letters = random_letters(rng, length);
+        header += &format!("@SQ\tSN:chr{number}\tLN:{length}\n");
+        for (at, read) in [0, length - 100].map(|at| (at + 1, &letters[at..][..100])) {
+            records += &format!("r{number}x{at}\t0\tchr{number}\t{at}\t0\t100M\t*\t0\t0\t{read}\t*\n");
+        }
+        genome.push(format!(">chr{number}\n{letters}\n"));
+    }
+    genome.swap(0, 4);
+    sandbox.write("genome.fa", genome.concat());
+    sandbox.write("genome.gz", crate::common::gzip(genome.concat().as_bytes()));
+    sandbox.write("reads.sam", header + &records);
+    samtools(&sandbox.path(""), "sort -O cram --reference genome.fa -o reads.cram reads.sam");
+    let job = "--unitigs -k 31 --min-count 1 -t 1 reads.cram --cram-reference";
+    sandbox.run(&format!("reference -o expected {job} genome.fa"));
+    let mut command = sandbox.command(&format!("assemble -o out --pause-limit 10 {job} genome.gz"));
+    let output = sandbox.watch_syncs(&mut command).env("NO_ROOM_FOR_SPILLS", "/").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("cannot unpack"), "{said}");
+    sandbox.assert_same("out", "expected", job);
+}
+
+#[test]
 fn the_memory_that_is_named_for_cram_does_not_bring_more_nodes_than_it_serves() {
     let (sandbox, job) = (Sandbox::new(), "count -o out -t 4 --cram-reference genome.fa 0.cram 1.cram 2.cram 3.cram");
     write_cram(&sandbox, 1000, [2, 45_000_000], "cram");
