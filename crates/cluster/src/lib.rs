@@ -56,7 +56,7 @@ pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::{Outcome, Success};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use provenance::{AssemblyVersion, LaneDigest, Provenance, ReadLane, digest_of_names};
-pub use source::{BEFORE_READER, FileIdentity};
+pub use source::{BEFORE_READER, FileIdentity, ShownInputs};
 pub use source::{
     BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes,
 };

@@ -3,11 +3,13 @@
 //! A source is a file, a pair of files of mates, or a stream that a client submits. It is cut into batches, which are
 //! numbered from 0. A batch is the unit that is saved on two nodes and later scanned for k-mers.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use thresh_files::Whereabouts;
 use thresh_reads::{BatchBuilder, Input, InputError, Lane, Stamp, Stamper, for_each_record_digest};
 use thresh_rules::library::GivenAs;
 
@@ -288,6 +290,23 @@ pub struct Declared {
     pub identities: Vec<FileIdentity>,
     /// Whether the command pairs no reads at all, so that these may have mates although they are taken as single.
     pub ignores_mates: bool,
+}
+
+/// The inputs of a node, as it shows them to one that cannot read its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShownInputs {
+    /// What it has declared.
+    pub declared: Vec<Declared>,
+    /// For the path of each file, what [`Whereabouts::of`] gives.
+    pub whereabouts: BTreeMap<PathBuf, Vec<Whereabouts>>,
+}
+
+impl ShownInputs {
+    /// Looks at the files.
+    pub(crate) fn of(declared: Vec<Declared>) -> Self {
+        let files = declared.iter().filter(|it| it.kind != SourceKind::Stream).flat_map(|it| it.files().into_files());
+        Self { whereabouts: files.map(|path| (path.into(), Whereabouts::of(path.as_ref()))).collect(), declared }
+    }
 }
 
 impl Declared {

@@ -45,6 +45,7 @@ mod simulation;
 mod state;
 pub mod stops;
 mod swap;
+mod whereabouts;
 
 pub use destructive::scratch_file;
 pub use drafts::Drafts;
@@ -63,3 +64,4 @@ pub use shared::{SharedFolder, read_own};
 pub use simulation::SimulatedFiles;
 pub use state::{JobFolder, Mark, MarkedFolder, NodeFiles, RECORD};
 pub use swap::recover;
+pub use whereabouts::Whereabouts;

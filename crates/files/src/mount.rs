@@ -44,7 +44,7 @@ impl Mount {
         Self::parse(mounts.lines().find(|line| line.split(' ').next() == Some(id))?, device)
     }
 
-    fn parse(line: &str, device: u64) -> Option<Self> {
+    pub(crate) fn parse(line: &str, device: u64) -> Option<Self> {
         let mut fields = line.split_once(" - ")?.1.split(' ').map(str::to_owned);
         Some(Self { device, kind: fields.next()?, source: fields.next()?, options: fields.next()? })
     }

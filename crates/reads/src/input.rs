@@ -5,7 +5,7 @@
 //! certain to be found by the search of the batch that it belongs to. It follows by induction that if every batch can
 //! be made, the batches together have parsed each byte of the file once, exactly as one reader from the start would.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -67,7 +67,7 @@ impl Input {
     }
 
     fn inspect(path: &Path, name: String) -> Result<Self, Cause> {
-        if !fs::metadata(path)?.is_file() {
+        if !crate::look_at(path)?.is_file() {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file").into());
         }
         let file = thresh_files::open_to_read(path)?;

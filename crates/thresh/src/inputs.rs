@@ -48,6 +48,9 @@ pub fn declare(
     reader: &str,
     host: &str,
 ) -> Result<(Vec<Declared>, Vec<Pipe>)> {
+    if let Some(inputs) = crate::unreadable::adopted() {
+        return Ok((inputs, Vec::new()));
+    }
     // Under --peers, other nodes may have saved the batches of a file that is gone. Only the leader knows that.
     let declare_as = |lanes| declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some());
     let as_others = |error| Ok((crate::unreadable::declare_as_others(job, error)?, Vec::new()));
@@ -311,7 +314,7 @@ pub fn likely_letters(assembly: &Path) -> u64 {
 
 /// Whether there is known to be no such file. One that cannot be looked at may well be there.
 pub fn is_gone(path: &Path) -> bool {
-    path.try_exists().is_ok_and(|exists| !exists)
+    thresh_reads::look_at(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }
 
 /// Refuses a job that names nothing to read.

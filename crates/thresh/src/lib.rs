@@ -258,6 +258,7 @@ fn run_job(job: args::Job, log: Level, hook: PlatformHook) -> Result<()> {
     // A thread that hangs may outlive this call.
     let job = &*Box::leak(Box::new(job));
     job.assembly.use_cram_reference();
+    unreadable::await_files(job)?;
     inputs::check_assemblies(job)?;
     match slurm_step::Step::current() {
         _ if job.cluster.peers.is_some() => peers::run(job, hook),

@@ -21,7 +21,7 @@ use crate::protocol::messages::JobUpdate;
 use crate::protocol::status::Status;
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
-use crate::source::{Declared, list_numbers};
+use crate::source::{ShownInputs, list_numbers};
 
 /// The first time limit on a call that needs no disk.
 pub(super) const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
@@ -167,7 +167,7 @@ impl Client {
     }
 
     /// The inputs that a node has declared, if it answers.
-    pub async fn inputs_of(&self, node: usize) -> Option<Vec<Declared>> {
+    pub async fn inputs_of(&self, node: usize) -> Option<ShownInputs> {
         let answer = self.routes.call_by_known_route(LEAST_LINK_TIMEOUT, node, &Request::Inputs).await;
         if let Ok(Response::Inputs(inputs)) = answer { Some(inputs) } else { None }
     }

@@ -342,7 +342,10 @@ impl Node {
         match request {
             Request::Ping => Response::Done,
             Request::Echo(bytes) => Response::Echo(bytes),
-            Request::Inputs => Response::Inputs(context.config.inputs.clone()),
+            Request::Inputs => {
+                let inputs = context.config.inputs.clone();
+                Response::Inputs(self.platform.scheduler.offload(|| crate::ShownInputs::of(inputs)).await)
+            }
             Request::JobUpdate => self.job_update(),
             Request::CheckLink { to, limit } => self.check_link(to, limit, &Request::LARGE_PING).await,
             Request::Forward { to, request } => self.forward(to, &request, &caller).await,

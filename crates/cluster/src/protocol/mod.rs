@@ -26,7 +26,7 @@ use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
 use crate::binding::{Binding, StreamRecords};
 use crate::config::Location;
-use crate::source::{BatchDigests, BatchId, BatchVersion, Declared, SourceChecksum, SourceId, hash_of};
+use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
 
 /// Names one pass over the reads: the epoch, and the number of passes that its team made before.
 pub(crate) type ScanId = (u64, u64);
@@ -164,7 +164,7 @@ pub(crate) enum Response {
     Status(Box<Status>),
     Directory(Directory),
     Counts(Vec<u64>),
-    Inputs(Vec<Declared>),
+    Inputs(crate::source::ShownInputs),
     /// Not yet, but the work that must come first has just made progress. So the caller's time limit begins anew.
     Advancing(String),
     /// The leader is seeing to it, and will soon be gone. So ask it again, and no other node.

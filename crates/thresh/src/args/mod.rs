@@ -491,10 +491,13 @@ impl Assembly {
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
         let (first, second) = (self.files.first_mates.len(), self.files.second_mates.len());
         ensure!(first == second, "-1 names {first} files and -2 names {second}; give unpaired files without either");
+        lanes::distinct_paths(self.given_paths())
+    }
+
+    /// The same as they were given, without a look at any file.
+    pub fn given_paths(&self) -> impl Iterator<Item = &Path> {
         let Files { first_mates, second_mates, interleaved, reads, list, cram_reference: _, single: _ } = &self.files;
         let others = [first_mates, second_mates, interleaved, reads].into_iter().chain(list.as_ref().map(|it| &it.0));
-        lanes::distinct_paths(
-            self.mate_pairs.iter().flatten().chain(others.flatten()).chain(&self.long_reads).map(PathBuf::as_path),
-        )
+        self.mate_pairs.iter().flatten().chain(others.flatten()).chain(&self.long_reads).map(PathBuf::as_path)
     }
 }

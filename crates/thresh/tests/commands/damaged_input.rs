@@ -260,3 +260,36 @@ fn a_peer_that_cannot_read_a_file_leaves_it_to_the_others_only_if_theirs_is_the_
     assert_eq!(start("apart", ["", "", "own"])[2].0.wait().unwrap().code(), Some(75));
     assert!(sandbox.logs().contains("without naming any reads"));
 }
+
+#[test]
+fn peers_outlive_a_mount_that_is_stale_or_hangs_on_one_host_unless_its_reads_may_be_others() {
+    let sandbox = files();
+    thresh_transport::Secret::load_or_create(&sandbox.path("secret")).unwrap();
+    std::os::unix::fs::symlink("/proc/self/cwd/mounted", sandbox.path("seen")).unwrap();
+    for (folder, reads) in [("mounted", "a_R1.fq"), ("own/mounted", "other.fq")] {
+        fs::create_dir_all(sandbox.path(folder)).unwrap();
+        fs::copy(sandbox.path(reads), sandbox.path(folder).join("lane.fq")).unwrap();
+    }
+    let start = |name: &str, nodes: usize, folder: &str, fault: &[(&str, &str)]| {
+        let [secret, out, seen] = ["secret", name, "seen/lane.fq"].map(|it| sandbox.path(it).display().to_string());
+        let peers = format!("--peers {} --job-name {name} --secret-file {secret}", peer_addresses(nodes).join(","));
+        Vec::from_iter((0..nodes).map(|rank| {
+            let mut command =
+                sandbox.command(&format!("count -t 1 {peers} --rank {rank} --host h{rank} -o {out} {seen}"));
+            if rank == 0 {
+                sandbox.watch_syncs(&mut command).current_dir(sandbox.path(folder)).envs(fault.iter().copied());
+            }
+            sandbox.spawn(&mut command)
+        }))
+    };
+    let stale = [("NO_LOOKS", "lane.fq")];
+    let frozen = [("FROZEN", "lane.fq"), ("FROZEN_WHILE", "/")];
+    let silent = [("UNREADABLE", "mounted/lane.fq"), ("READS_HANG", "1")];
+    for (name, nodes, fault) in [("stale", 3, &stale[..]), ("frozen", 2, &frozen), ("silent", 3, &silent)] {
+        let mut job = start(name, nodes, "", fault);
+        until(name, || job.iter_mut().all(|node| node.0.try_wait().unwrap().is_some()));
+        assert_eq!(codes(job), vec![0; nodes], "{name}");
+        assert_eq!(sandbox.json(&format!("{name}/run.json"))["reads"], 400);
+    }
+    assert_eq!(start("apart", 3, "own", &stale)[0].0.wait().unwrap().code(), Some(75));
+}

@@ -12,6 +12,7 @@
 //   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
 //   UNREADABLE  no read at an offset succeeds in the file with this path
+//   NO_LOOKS    every look at a path that contains this fails, as on a stale mount
 //   READS_HANG  if this is set too, no read of that file ever returns
 //   HUNG        no folder whose path contains this is ever listed
 //   FROZEN      looks, writes at an offset and syncs hang where the real path contains this, while the file FROZEN_WHILE exists
@@ -168,6 +169,10 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
     const char *volatile named = path, *name = getenv("CACHED");
     char before[4096];
     hang_if_frozen(folder, named);
+    if (getenv("NO_LOOKS") && named && strstr(named, getenv("NO_LOOKS"))) {
+        errno = ESTALE;
+        return -1;
+    }
     if (!name || !named || strlen(path) < strlen(name) || strcmp(path + strlen(path) - strlen(name), name) != 0) {
         int result = show_mode(REAL(statx)(folder, named, flags, mask, found), folder, named, found);
         if (result == 0 && getenv("TIMES")) blur_times(found);

@@ -1,0 +1,21 @@
+//! Remembers the files that do not answer, so that this process does not wait for them again.
+
+use std::collections::BTreeSet;
+use std::fs::Metadata;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use parking_lot::RwLock;
+
+static PATHS: RwLock<BTreeSet<PathBuf>> = RwLock::new(BTreeSet::new());
+
+/// Has every look at these paths fail at once, and at no others.
+pub fn set_hung(paths: BTreeSet<PathBuf>) {
+    *PATHS.write() = paths;
+}
+
+/// Like [`Path::metadata`], unless the file is [known to hang](set_hung).
+pub fn look_at(path: &Path) -> io::Result<Metadata> {
+    let hangs = PATHS.read().contains(path);
+    if hangs { Err(io::Error::new(ErrorKind::TimedOut, "it does not answer")) } else { path.metadata() }
+}
