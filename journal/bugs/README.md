@@ -6,7 +6,7 @@ aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a re
 not in this repository, since the tests have taken their place.
 
 - [Adapters on long reads cut sound contigs](adapters-on-long-reads-cut-sound-contigs.md)
-- [The advice for CRAM without MD5 gives a cut file (open)](advice-for-cram-without-md5-ruins-the-file.md)
+- [The advice for CRAM without MD5s gave a truncated file](advice-for-cram-without-md5-ruins-the-file.md)
 - [The advised `seqkit pair` pairs no read](advised-seqkit-command-pairs-no-read.md)
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [CRAM of the archive profile stops a started job for memory](archive-cram-stops-a-started-job-for-memory.md)
@@ -178,7 +178,7 @@ not in this repository, since the tests have taken their place.
 - [A node exited with 75 though its job had just put the contigs in its OUT](failing-node-misses-a-success-while-it-stays.md)
 - [An `scontrol` that failed made a task ignore `srun --mem` without a word](failing-scontrol-hides-the-memory-of-a-step-without-a-word.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
-- [The failure of a writer that started thresh is missed (open)](failure-of-a-writer-that-started-thresh-is-missed.md)
+- [The failure of a writer that had started thresh was missed](failure-of-a-writer-that-started-thresh-is-missed.md)
 - [FASTA that is cut in mid-line is assembled (open in part)](fasta-cut-in-mid-line-is-assembled.md)
 - [With reads in FASTA and a small k, nodes exceeded the least `--memory`](fasta-reads-at-a-small-k-exceed-the-least-memory.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
@@ -222,7 +222,7 @@ not in this repository, since the tests have taken their place.
 - [A guest's link borrowed the group of its folder](guests-link-borrows-the-group-of-its-folder.md)
 - [`--haplotypes keep` left out many alleles (open in part)](haplotypes-keep-leaves-out-many-alleles.md)
 - [`--haplotypes keep` lacked more alleles of a thin sample after its fix](haplotypes-keep-now-lacks-more-alleles.md)
-- [Reads from `head` are refused under `pipefail` (open)](head-in-a-substitution-is-refused-under-pipefail.md)
+- [The first reads of a file were refused as cut under `pipefail`](head-in-a-substitution-is-refused-under-pipefail.md)
 - [Every task of a heterogeneous job took the memory of its first component](heterogeneous-job-takes-the-memory-of-its-first-component.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
 - [High scores in BAM were taken for Phred+64](high-scores-in-bam-are-taken-for-phred-64.md)
@@ -582,7 +582,7 @@ not in this repository, since the tests have taken their place.
 - [A pipe in small batches exceeded `--memory` without bound](small-batches-of-a-pipe-exceed-memory.md)
 - [Five statements of the guide were false, and amounts that are too low were not labelled](small-false-statements-of-the-guide.md)
 - [Some polyploids that are contaminated, thin or very uneven were still miscounted](some-polyploids-are-still-miscounted.md)
-- [Some sound CRAM stops a job (open in part)](some-sound-inputs-still-stop-a-job.md)
+- [Some sound CRAM stopped a job](some-sound-inputs-still-stop-a-job.md)
 - [Some variants of a deep molecule's copies were still lost](some-variants-of-a-molecules-copies-are-still-lost.md)
 - [Other reads replace acknowledged ones once all manifests are damaged](sound-batches-are-unusable-once-all-manifests-are-damaged.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
@@ -688,6 +688,7 @@ not in this repository, since the tests have taken their place.
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [An upgrade without locks deletes a node's new record](upgrade-without-locks-deletes-the-record.md)
+- [An upgraded job keeps the misread scores of a BAM file (open)](upgraded-job-keeps-misread-scores-of-a-bam.md)
 - [An upgraded job takes a changed file](upgraded-job-takes-a-changed-file-and-deletes-its-saved-reads.md)
 - [An upgraded stream that ends in an orphan could not be closed](upgraded-stream-that-ends-in-an-orphan-cannot-be-closed.md)
 - [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)

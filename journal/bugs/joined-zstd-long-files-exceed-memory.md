@@ -17,3 +17,15 @@ is counted as the next power of two, since a decoder can be held to no other bou
 
 **Independent check.** A long window in a later frame was refused in 70M and gave the right contigs in 1G. A long window in the first frame
 was counted at the start, also behind a skippable frame.
+
+## Refused at the start
+
+That refusal ended a job whose `--memory` had been accepted. A node that lacks room for the longest window now [finds all parts](../../crates/reads/src/joined.rs) of its files of zstd and xz first, and counts their windows in its least memory.
+The test above, which had asserted the late refusal, runs the job in that memory.
+
+| Other option | Why not |
+|---|---|
+| Always look for the parts | It takes a read for each block of zstd, on every node |
+| Always count 128 MiB for each file | It would refuse jobs that succeed today |
+
+**Cost.** With under about 600 MB for each thread, a job of large zstd files may start later by up to the time that reading them takes. `plan` still goes by the first part.

@@ -6,6 +6,6 @@
 
 **Cause.** By reading, the hits of long reads fill a bucket for every two megabases, and each needs a buffer. The least memory allows for those only under `--long-reads`, and by the size of a file.
 
-**What was tried.** Nothing was built. The job could be refused once its reads are in, which would end jobs that now succeed. To keep the limit, the buckets would have to be filled in several passes.
+**What was tried.** Buckets that are too many for the pool now [spill in groups](survivors-of-an-evaluation-exceed-their-memory.md). This case has not been measured since.
 
 **Test.** None, since the case takes gigabytes of reads and minutes.

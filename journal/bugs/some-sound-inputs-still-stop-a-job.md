@@ -1,4 +1,4 @@
-# Some sound CRAM stops a job (open in part)
+# Some sound CRAM stopped a job
 
 **Found by.** The developer of the readers, a model.
 
@@ -13,4 +13,5 @@ To count all those sequences in the least memory was rejected: a small extract o
 
 **Cost.** Where the job used to stop, some sequences are read more than once.
 
-**What is left.** A compressed reference needs room in the state folder. One of plain gzip cannot be read from its middle, so without that room each sequence would take a pass over the whole file. That was not built. Give plain FASTA.
+**The compressed reference.** If the disk does not take it, [it is decompressed up to each sequence](../../crates/reads/src/alignments/genome.rs) that is wanted. That takes a pass for each sequence that is wanted out of the file's order.
+The test is `a_compressed_reference_of_cram_needs_no_room_on_the_disk`.

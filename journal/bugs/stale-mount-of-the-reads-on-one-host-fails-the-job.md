@@ -12,5 +12,21 @@
 
 **Cost.** One more kind of request between nodes.
 
-**What is left.** A host that cannot even get the attributes of its files has no stamps. A shared file then looks the same as a lane of its own at that path, which hosts may have, and to go on would leave that lane out with exit 0.
-So the node exits with 75, and says that it may be started without naming reads. [The script](../../tests/known/inputs/stale-mount-of-the-reads-on-one-host-fails-the-job.py) is expected to fail.
+## Without attributes
+
+**Cause.** A host whose mount hangs, or gives no attributes, has no stamps. A shared file then looked the same as a lane of its own at that path, which hosts may have.
+
+**Fix.** The table of mounts says [which file of which export](../../crates/files/src/whereabouts.rs) a path means, and needs no answer from the server. The nodes compare that where stamps are lacking.
+A peer first looks at its files on another thread. If one is silent for 2 s, it asks the others, and then leaves the files alone until they answer.
+
+| Other option | Why not |
+|---|---|
+| Go by the path alone | A lane of that host's own would be left out with exit 0 |
+| Have the others take that node for gone | A job of two could not begin, and the host could do none of the work |
+
+**Test.** `peers_outlive_a_mount_that_is_stale_or_hangs_on_one_host_unless_its_reads_may_be_others`, `hosts_agree_only_on_the_same_file_of_the_same_export`. No real file server was tried.
+
+**Cost.** A peer opens each file once more at its start.
+
+**What is left.** Only a source of the form `server:/path`, as of NFS and Lustre, is known to be the same on two hosts. A `--list` or an assembly on that mount still stops the node,
+and so does a hang that begins just after that first look.

@@ -3,7 +3,8 @@
 //! A compressed file is unpacked into a scratch file. If the disk does not take that, it is decompressed up to each sequence that is wanted.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -81,10 +82,10 @@ impl Fasta {
 fn unpack(input: &Input, mut pass: impl FnMut(u64) -> io::Result<()>) -> Result<Option<File>, Cause> {
     let (mut text, mut offset, mut buffer) = (Decompressed::of_buffered(input.buffered())?, 0, vec![0; WINDOW_BYTES]);
     let mut scratch = limits::scratch_file();
-    while let Ok(file) = &mut scratch
+    while let Ok(file) = &scratch
         && let count @ 1.. = text.read(offset, &mut buffer)?
     {
-        scratch = file.write_all(&buffer[..count]).and(scratch);
+        scratch = file.write_all_at(&buffer[..count], offset).and(scratch);
         offset += count as u64;
         pass(offset)?;
     }
