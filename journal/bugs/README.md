@@ -160,7 +160,7 @@ not in this repository, since the tests have taken their place.
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
 - [`evaluate` overlooked a lost or doubled subgenome](evaluate-overlooks-a-lost-or-doubled-subgenome.md)
 - [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
-- [`evaluate` took the second file of a pattern for reads (open in part)](evaluate-takes-the-second-haplotype-of-a-glob-for-reads.md)
+- [`evaluate` took the second file of a pattern for reads](evaluate-takes-the-second-haplotype-of-a-glob-for-reads.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Under srun, `evaluate` did not find kept reads that another sample had set aside](evaluate-under-srun-misses-kept-reads-that-wait.md)
 - [Under srun, `evaluate` judged an assembly by an earlier sample's kept reads](evaluate-under-srun-takes-an-earlier-samples-kept-reads.md)

@@ -1,4 +1,4 @@
-# `evaluate` took the second file of a pattern for reads (open in part)
+# `evaluate` took the second file of a pattern for reads
 
 **Found by.** An independent tester of the connectors, a model.
 
@@ -6,12 +6,12 @@
 
 **Cause.** The option takes one file, so the scaffolds became reads, and held every wrong k-mer. The guard knew only the very same file.
 
-**Fix.** A FASTA file that directly follows the assembly is refused if it has at most twice its letters, or is named `contigs.fa`, which follows the far smaller `alternates.fa`. Its size alone would not do, since one cell of HiFi reads covers wheat only twice.
+**Fix.** Any FASTA file of long sequences among the reads must look like long reads, wherever it stands. None of its sequences has a fifth of its first 4 Mb.
+All such files together have over one and a half times the assembly's letters. And either their lengths are as even as those of HiFi reads, or they are a twelfth of all reads.
+The size alone would not do, since one cell of HiFi reads covers wheat only twice.
 
-**Test.** `what_is_no_assembly_is_refused_by_name`, which fails without the fix.
+The first fix parsed the arguments again, and refused a small FASTA file that directly followed the assembly. Another tester, a model, got past it with alternate contigs before primary ones of over twice their length.
 
-**Cost.** So few reads in FASTA must be named elsewhere in the command. Another assembly that is named elsewhere still counts as reads.
+**Test.** `an_assembly_among_the_reads_is_refused_wherever_it_stands_and_long_reads_are_not`, and `what_is_no_assembly_is_refused_by_name`.
 
-**Still open.** Another tester, a model, got past it with alternate contigs before primary ones of over twice their length. A higher limit would refuse a few HiFi reads, and nothing else was tried. [The script](../../tests/known/genomes/pattern-still-puts-a-larger-assembly-among-the-reads.py) is expected to fail.
-
-**Later.** Reads of exactly twice the assembly were refused too, which `copies_of_an_assembly_that_differ_in_their_middles_are_not_evaluated` showed. They pass again.
+**Cost.** Very few long reads in FASTA must be left out, or come through a pipe, which is not looked at. A larger assembly that was cut into even pieces passes for reads.

@@ -11,3 +11,6 @@
 **Test.** `one_table_is_not_two_samples_by_way_of_groups`.
 
 **Cost.** One more field. The groups of `4d8eec97` lack it, so their receipts are asked, which name the tables of their own sheets. A copy of a table is another table, as it is within one sheet.
+
+**What is left.** Without its receipt, an old group of a table has the very bytes of an old group of that table's copy, which is allowed. The receipt of an old group of groups names only those groups, and to follow it there has not been tried.
+[A script](../../tests/known/panels/one-table-passes-in-two-old-groups.sh) is expected to fail.

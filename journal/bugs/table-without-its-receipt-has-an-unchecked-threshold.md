@@ -12,5 +12,5 @@
 
 **Cost.** One more field, which earlier versions pass over.
 
-**What is left.** A table of `4d8eec97` that has lost its receipt has no checksum of its threshold. Its spectrum cannot stand in: the threshold also depended on the lengths of the sequences, so a sound 1 and a 3 that has lost a bit look the same,
-and the spectrum need not have been copied. To refuse such tables would refuse sound ones that users have stored. [A script](../../tests/known/panels/old-table-without-its-receipt-has-an-unchecked-threshold.sh) is expected to fail.
+**Tables of `4d8eec97`.** One that has lost its receipt has no checksum of its threshold. `matrix` uses such a threshold only if it leaves out none of the table's k-mers, or if `spectrum.tsv` gives the same.
+Otherwise it refuses, and names `--min-count`. Damage that lowers it to the table's least count still passes, and loses no k-mer. `a_threshold_that_has_no_checksum_must_be_that_of_the_spectrum` tests this.

@@ -27,6 +27,7 @@ mod plain;
 mod reader;
 mod record;
 mod sheet;
+mod upgrade;
 
 use std::io;
 

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use thresh_files::out::{KMER_RECORDS, MATRIX, RUN, SAMPLE_NAMES};
+use thresh_files::out::{KMER_RECORDS, MATRIX, RECEIPT, RUN, SAMPLE_NAMES, SPECTRUM};
 
 use crate::Refusal;
 use crate::description::{Contents, Sample};
@@ -114,6 +114,12 @@ impl Input {
                         "{folder} has only counts from {least} to {max_count}, and the threshold is {min_count}; give \
                          a --min-count among those, or count it again. For a threshold that only some samples get, merge \
                          those first, and list their matrix"
+                    ));
+                }
+                if wanted.is_none() && min_count > least && !saved.vouches_for(min_count) {
+                    return Err(format!(
+                        "{folder} lacks its {RECEIPT}, and no {SPECTRUM} there confirms its threshold of {min_count}, which \
+                         may be damaged; restore its files, count it again, or give --min-count"
                     ));
                 }
                 vec![Sample { name: name.to_owned(), min_count, kmers: 0 }]

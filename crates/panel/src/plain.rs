@@ -59,7 +59,9 @@ pub fn save(folder: &Path, k: usize, contents: Contents, records: &Records) {
     let description = describe(k, contents, records);
     fs::create_dir_all(folder).unwrap();
     let write = |name, bytes: Vec<u8>| fs::write(folder.join(name), bytes).unwrap();
-    write(RUN, serde_json::to_vec(&description).unwrap());
+    let mut run = serde_json::to_value(&description).unwrap();
+    run["thresholds_checksum"] = description.thresholds_checksum().into();
+    write(RUN, run.to_string().into());
     let Contents::Table { min_count, max_count, .. } = description.contents else {
         write(SAMPLE_NAMES, description.names().into());
         return write(MATRIX, matrix_bytes(k, description.samples().len(), records));

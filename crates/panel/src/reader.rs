@@ -34,8 +34,8 @@ pub struct Saved {
 
 /// What `run.json` has beside the description, unless an earlier release wrote it.
 #[derive(Deserialize)]
-struct Checksums {
-    thresholds_checksum: Option<u32>,
+pub(crate) struct Checksums {
+    pub thresholds_checksum: Option<u32>,
 }
 
 /// The number of some records, and the sum of their digests.

@@ -30,6 +30,16 @@ pub struct Labels {
     pub is_cut: bool,
 }
 
+/// The lengths of the first sequences of a FASTA file, within about so many letters. Any other file gives none.
+pub fn first_lengths(path: &Path, letters: usize) -> Vec<usize> {
+    let mut lengths = Vec::new();
+    _ = for_each_fasta_batch::<Option<InputError>>(path, letters, |_, batch| {
+        lengths.extend(batch.packed_reads().map(|it| it.len()));
+        Err(None)
+    });
+    lengths
+}
+
 /// Calls `deliver` with each batch of a FASTA file, in order. A batch has at most `batch_letters` new letters, and fewer
 /// if it has many names. An empty file has no batch.
 pub fn for_each_fasta_batch<E: From<InputError>>(

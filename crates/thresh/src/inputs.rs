@@ -276,29 +276,10 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
             "{} is among the reads too, and would vouch for itself; name only the reads there",
             path.display()
         );
-        ensure_no_pattern()?;
     }
     let files: Vec<_> = job.task.evaluated().iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
     ensure!(files.len() < 2 || files[0] != files[1], "{} is given twice; name it once", files[0].display());
-    Ok(())
-}
-
-/// A pattern such as `--assembly hap?.fa` gives the option one file, and the next would be taken for reads that vouch for it. Real
-/// reads in FASTA have many times the letters of their assembly, as only the contigs have beside their alternates.
-fn ensure_no_pattern() -> Result<()> {
-    let words = Vec::from_iter(std::env::args_os().map(PathBuf::from));
-    let is_fasta = |it: &Path| it.is_file() && Input::open(it).is_ok_and(|it| it.ensure_fasta().is_ok());
-    for [_, assembly, next] in
-        words.array_windows().filter(|[option, _, next]| option == "--assembly" && is_fasta(next))
-    {
-        ensure!(
-            likely_letters(next) >= 2 * likely_letters(assembly) && !next.ends_with(thresh_files::out::CONTIGS),
-            "{} seems to be another assembly, but would be taken for reads; give --assembly before each assembly, or name \
-             the file before --assembly if it has reads",
-            next.display()
-        );
-    }
-    Ok(())
+    crate::stray_assembly::ensure_none(job)
 }
 
 /// Guesses the size of an assembly from what this host has of it.

@@ -48,6 +48,7 @@ mod sick_disk;
 mod slurm;
 mod slurm_step;
 mod state;
+mod stray_assembly;
 mod termination;
 mod unreadable;
 

@@ -365,6 +365,32 @@ fn what_is_no_assembly_is_refused_by_name() {
     }
 }
 
+#[test]
+fn an_assembly_among_the_reads_is_refused_wherever_it_stands_and_long_reads_are_not() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(51));
+    let pairs = sandbox.simulate("--profile haploid --genome-size 300k --coverage 30 --seed 51").join(" ");
+    let mut write = |name: &str, lengths: Vec<usize>| {
+        let record = |(at, bases)| format!(">s{at}\n{}\n", crate::common::random_letters(&mut rng, bases));
+        sandbox.write(name, String::from_iter(lengths.into_iter().enumerate().map(record)));
+    };
+    write("alternate.fa", vec![60_000]);
+    write("primary.fa", vec![300_000]);
+    write("pieces.fa", Vec::from_iter((1..100).map(|it| it * it)));
+    write("hifi.fa", Vec::from_iter((0..40).map(|it| 11_000 + 200 * it)));
+    write("nanopore.fa", Vec::from_iter((1..170).map(|it| it * it)));
+    for file in ["primary.fa", "pieces.fa"] {
+        for args in
+            [format!("--assembly alternate.fa {file} {pairs}"), format!("{pairs} {file} --assembly=alternate.fa")]
+        {
+            let complaint = sandbox.fail(&format!("evaluate -t 2 -o out {args}"));
+            assert!(complaint.contains(&format!("{file} seems to be another assembly")), "{complaint}");
+        }
+    }
+    for file in ["hifi.fa", "nanopore.fa"] {
+        sandbox.run(&format!("evaluate -t 2 --force -o out --assembly alternate.fa {file} {pairs}"));
+    }
+}
+
 /// The name and the content of each file in a folder.
 fn contents(sandbox: &Sandbox, folder: &str) -> std::collections::BTreeMap<String, Vec<u8>> {
     let with_content = |name: String| Some((name.clone(), fs::read(sandbox.path(folder).join(name)).ok()?));

@@ -179,6 +179,19 @@ fn a_damaged_threshold_is_refused_without_the_receipt_too() {
 }
 
 #[test]
+fn a_threshold_that_has_no_checksum_must_be_that_of_the_spectrum() {
+    let sandbox = Sandbox::new();
+    count_accessions(&sandbox, &[accession(0, 2000, 20)], "--min-count 1");
+    // So release 4d8eec97 wrote it, and a user copied it.
+    shell(&sandbox, "rm t0/thresh-assembly.json; sed -i /thresholds_checksum/d t0/run.json; echo a,t0 > sheet");
+    let merge = format!("matrix {SMALL} --samples sheet --force -o out");
+    sandbox.run(&merge);
+    shell(&sandbox, r#"sed -i 's/"auto_min_count": /&4/' t0/run.json"#);
+    assert_refused(&sandbox, &merge, &["line 1", "may be damaged"]);
+    sandbox.run(&format!("{merge} --min-count 2"));
+}
+
+#[test]
 fn one_table_is_not_two_samples_by_way_of_groups() {
     let sandbox = two_tables();
     let merge = |out: &str, sheet: &str| {
