@@ -23,3 +23,9 @@ The copier waits for as long as bytes move, and needs no heartbeats. That is why
 The first version handed over a file that had been edited since the job began, and a tester's job mixed both versions and exited with 0. Now only a file with the job's first stamp is read without a team.
 
 **What stays open.** Two hosts that name the same file, and leave a paused job together, each count on the other. The job then waits for the file.
+
+On a link of 5 to 10 kB/s, `a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats` fails in 4 of 200 seeds at `a13c4aef`. The logs of a later build show two ways.
+The node's questions to the others time out three times in a row, and it ends. Or teams take it back and lose it until the pause limit. No fix was tried.
+
+An independent tester of recorded histories, a model, sent SIGTERM to five of six hosts during a stream. In one of 28 runs, an acknowledged batch was then on no host that stayed.
+By reading, `Node::leave` fences nothing, so a leaving node can save and bind a batch after its last hand-over. That has not been repeated, and no fix was tried.
