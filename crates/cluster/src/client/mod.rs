@@ -4,6 +4,7 @@
 
 mod lookup;
 mod requests;
+mod restoring;
 mod retries;
 mod routes;
 mod submit;

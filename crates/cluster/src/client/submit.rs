@@ -4,7 +4,8 @@
 //! members [bind](crate::binding) it, many batches at a time. If either fails, the client asks for the team again and repeats.
 //!
 //! A batch is acknowledged only by the team that has saved it, since a later one may have lost its holders. So the client
-//! keeps each batch until then, and saves it again if the team has changed.
+//! keeps each batch until then, and saves it again if the team has changed. For one that it could not keep, it waits until the new
+//! team has as many copies as saving would make.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -13,19 +14,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use fixedbitset::FixedBitSet;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thresh_reads::{Batch, Reading};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::requests::{Client, QUICK_CALL_LIMIT};
+use super::restoring::Restoring;
 use super::retries::{ClientError, Retries};
 use crate::binding::{Binding, cannot_confirm};
+use crate::protocol::copies::Held;
 use crate::protocol::messages::{JobUpdate, heartbeat_interval};
 use crate::protocol::view::View;
 use crate::protocol::{Request, Response, primary};
-use crate::source::{BatchDigests, BatchId, Source, SourceChecksum, list_numbers};
+use crate::source::{BatchDigests, BatchId, Source, SourceChecksum};
 
 /// A client has this many batches of a stream on their way at once.
 pub const BATCHES_IN_FLIGHT: usize = 8;
@@ -51,16 +53,25 @@ pub struct SavedBatch {
     pub is_in_doubt: bool,
     digest: u64,
     is_last: bool,
-    /// The team that has saved it.
-    epoch: u64,
+    /// The team that has saved it, unless nobody is to be told of that.
+    epoch: Option<u64>,
     /// The batch itself, for a later team.
     kept: Option<Batch>,
 }
 
 impl SavedBatch {
-    /// Frees its memory, for a caller that tells nobody of acknowledgements. Acknowledging it then only keeps other reads out.
+    /// Frees its memory. A later team can then acknowledge it only if a copy is left.
     pub fn unkept(self) -> Self {
         Self { kept: None, ..self }
+    }
+
+    /// The same for a caller that tells nobody of acknowledgements. Acknowledging it then only keeps other reads out.
+    pub fn unpromised(self) -> Self {
+        Self { epoch: None, ..self.unkept() }
+    }
+
+    fn is_of_other_team(&self, epoch: u64) -> bool {
+        self.epoch.is_some_and(|it| it != epoch)
     }
 }
 
@@ -157,13 +168,8 @@ impl Submission<'_> {
             let saved = client.routes.call(LIMITS_WHILE_THERE * limit, node, &request);
             match tokio::select! { biased; answer = saved => answer, answer = is_lost => answer } {
                 Ok(answer @ (Response::Done | Response::SavedInDoubt | Response::SavedTwice)) => {
-                    if matches!(answer, Response::SavedTwice) && !self.has_warned_of_copies.swap(true, Relaxed) {
-                        tracing::warn!(
-                            "the job has no third host at work, so {} is saved with two copies until one is back",
-                            self.source
-                        );
-                    }
-                    let (reads, bases, epoch) = (summary.reads, summary.bases, job_update.view.epoch);
+                    self.warn_of_two_copies(matches!(answer, Response::SavedTwice));
+                    let (reads, bases, epoch) = (summary.reads, summary.bases, Some(job_update.view.epoch));
                     let (is_in_doubt, kept) = (matches!(answer, Response::SavedInDoubt), Some(batch.clone()));
                     return Ok(SavedBatch { ordinal, reads, bases, is_in_doubt, digest, is_last, epoch, kept });
                 }
@@ -211,7 +217,7 @@ impl Submission<'_> {
         let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
         loop {
             let epoch = job_update.view.epoch;
-            if self.save_again(&mut batches, epoch).await? {
+            if self.save_again(&mut batches, epoch).await? || self.await_copies(&mut batches).await? {
                 job_update = client.job_update(None).await?;
                 continue;
             }
@@ -236,7 +242,7 @@ impl Submission<'_> {
     /// can set a job back, so that team's epoch need not be lower.
     async fn save_again(&self, batches: &mut [SavedBatch], epoch: u64) -> Result<bool, ClientError> {
         let mut saves = Vec::new();
-        for saved in batches.iter_mut().filter(|it| it.epoch != epoch) {
+        for saved in batches.iter_mut().filter(|it| it.is_of_other_team(epoch)) {
             let Some(batch) = saved.kept.clone() else { continue };
             saves.push(async move { self.save(saved.ordinal, &batch).await.map(|again| *saved = again) });
         }
@@ -244,8 +250,55 @@ impl Submission<'_> {
         stream::iter(saves).buffer_unordered(BATCHES_IN_FLIGHT).try_collect().await.map(|()| is_any)
     }
 
+    /// Waits until the present team has all copies of those batches that another has saved, and gives whether that took a question.
+    async fn await_copies(&self, batches: &mut [SavedBatch]) -> Result<bool, ClientError> {
+        let (client, mut restoring) = (self.client, Restoring::default());
+        let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
+        while job_update.outcome.is_none() {
+            let epoch = job_update.view.epoch;
+            let asked = Vec::from_iter(batches.iter_mut().filter(|it| it.is_of_other_team(epoch)));
+            if asked.is_empty() {
+                break;
+            }
+            let versions = asked.iter().map(|it| (it.ordinal, it.digest)).collect();
+            let request = Request::Holds { epoch, source: self.source.id, batches: versions };
+            let failure = match self.tell_members(&job_update.view, &request, &retries).await {
+                Ok(held) => match restoring.shortage(&held, asked.iter().map(|it| it.ordinal), &mut retries) {
+                    Some(shortage) => Ok(shortage.answer(&self.source)),
+                    None => {
+                        self.warn_of_two_copies(held.iter().any(|it| it.lacks_third_copy));
+                        asked.into_iter().for_each(|it| it.epoch = Some(epoch));
+                        return Ok(true);
+                    }
+                },
+                Err(failure) => failure,
+            };
+            retries.after(failure).await?;
+            job_update = client.job_update(Some(&job_update)).await?;
+        }
+        Ok(false)
+    }
+
+    fn warn_of_two_copies(&self, lacks_third_copy: bool) {
+        if lacks_third_copy && !self.has_warned_of_copies.swap(true, Relaxed) {
+            tracing::warn!(
+                "the job has no third host at work, so {} is saved with two copies until one is back",
+                self.source
+            );
+        }
+    }
+
+    /// Acknowledges the `rest` of a stream that has been read to its end, and has these `digests`.
+    pub async fn acknowledge_rest(&self, rest: &[SavedBatch], digests: &BatchDigests) -> Result<(), ClientError> {
+        if !rest.iter().any(|it| it.is_in_doubt) {
+            return self.acknowledge(rest).await;
+        }
+        self.confirm(digests).await?;
+        self.await_copies(&mut rest.to_vec()).await.map(drop)
+    }
+
     /// Fails unless these are all the batches with which the stream was closed. That ends any doubt of them.
-    pub async fn confirm(&self, digests: &BatchDigests) -> Result<(), ClientError> {
+    async fn confirm(&self, digests: &BatchDigests) -> Result<(), ClientError> {
         let (mut retries, mut job_update) = (self.client.retries(), self.client.job_update(None).await?);
         // Another client may have closed it since it was found.
         while self.source.closed.or(self.closing_in(&job_update)).is_none() {
@@ -264,32 +317,19 @@ impl Submission<'_> {
     pub async fn close(&self, digests: &BatchDigests) -> Result<(), ClientError> {
         let (client, source, checksum) = (self.client, self.source.id, digests.checksum());
         let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
-        let (close, mut is_in_want, mut fewest_short) = (Request::Close { source, checksum }, false, usize::MAX);
+        let (close, mut is_in_want, mut restoring) = (Request::Close { source, checksum }, false, Restoring::default());
         while !(is_in_want && job_update.outcome.is_some()) {
             let request = Request::PrepareClose { epoch: job_update.view.epoch, source, digests: digests.clone() };
             let failure =
                 match (self.tell_members(&job_update.view, &request, &retries).await, self.closing_in(&job_update)) {
                     (Ok(held), _) => {
-                        let with_fewer = |copies: usize| {
-                            let is_short = |&ordinal: &u64| {
-                                held.iter().filter(|it| it.contains(ordinal as usize)).count() < copies
-                            };
-                            Vec::from_iter((0..digests.batches()).filter(is_short))
-                        };
-                        let (lost, short) = (with_fewer(1), with_fewer(held.len().min(2)));
-                        if short.is_empty() {
+                        let Some(shortage) = restoring.shortage(&held, 0..digests.batches(), &mut retries) else {
                             return if is_in_want { Ok(()) } else { client.tell(&close).await };
-                        } else if short.len() < fewest_short {
-                            fewest_short = short.len();
-                            retries.note_progress();
-                        }
-                        if !lost.is_empty() && !std::mem::replace(&mut is_in_want, true) {
+                        };
+                        if shortage.is_loss && !std::mem::replace(&mut is_in_want, true) {
                             client.tell(&close).await?;
                         }
-                        let (batches, place) =
-                            if lost.is_empty() { (short, "only one node") } else { (lost, "no live node") };
-                        let (batches, remedy) = (list_numbers(batches), "keep the reads, and submit them again");
-                        Ok(Response::Later(format!("batches {batches} of {} are on {place}; {remedy}", self.source)))
+                        Ok(shortage.answer(&self.source))
                     }
                     // The leader may have lost that closing since, and would then take any other unchecked.
                     (Err(_), Some(closing)) if closing != checksum => {
@@ -358,7 +398,7 @@ impl Submission<'_> {
         view: &View,
         request: &Request,
         retries: &Retries,
-    ) -> Result<Vec<FixedBitSet>, io::Result<Response>> {
+    ) -> Result<Vec<Held>, io::Result<Response>> {
         let (members, limit) = (view.members(self.client.nodes), retries.limit(SAVING_LIMIT));
         let ((first, others), mut held) = (members.split_at(members.len().min(1)), Vec::new());
         for nodes in [first, others] {
@@ -366,7 +406,7 @@ impl Submission<'_> {
             for answer in join_all(nodes.iter().map(|&node| self.client.routes.call(limit, node, request))).await {
                 match answer {
                     Ok(Response::Done) => {}
-                    Ok(Response::Held(batches)) => held.push(batches),
+                    Ok(Response::Held(batches)) => held.push(*batches),
                     failure => failures.push(failure),
                 }
             }

@@ -382,6 +382,9 @@ impl Node {
                 self.in_epoch(epoch, source, &caller, |it, stream| async move { it.bind(&stream, bindings).await })
                     .await
             }
+            Request::Holds { epoch, source, batches } => {
+                self.in_epoch(epoch, source, &caller, |it, _| async move { it.holds(source, batches).await }).await
+            }
             Request::PrepareClose { epoch, source, digests } => {
                 self.in_epoch(
                     epoch,

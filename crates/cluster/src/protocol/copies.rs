@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
 use super::job_state::Process;
@@ -41,5 +42,27 @@ impl Redundancy {
 
     pub fn is_short_of(self, other: Self) -> bool {
         self.racks < other.racks || self.hosts < other.hosts || self.nodes < other.nodes
+    }
+}
+
+/// What a member says of the batches that a client asks about.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Held {
+    pub location: Location,
+    /// Those that it has synced, by their places in the question.
+    pub batches: FixedBitSet,
+    /// What each must have in this team.
+    pub wanted: Redundancy,
+    /// Whether the job asks for a third copy, and this team has no host for it.
+    pub lacks_third_copy: bool,
+    /// Its copies of any batches. They rise while the team restores those that were lost.
+    pub copies: usize,
+}
+
+impl Held {
+    /// Whether the members that have given these answers have too few copies of a batch, or have them too close together.
+    pub fn is_short(answers: &[Self], batch: usize) -> bool {
+        let holders = answers.iter().filter(|it| it.batches.contains(batch)).map(|it| &it.location);
+        answers.first().is_none_or(|it| Redundancy::of(holders, it.wanted.nodes).is_short_of(it.wanted))
     }
 }

@@ -95,6 +95,8 @@ pub(crate) enum Request {
     Submit { epoch: u64, id: BatchId, batch: Bytes },
     /// To every member of that epoch: from now on, refuse other reads than these, which have been saved.
     Bind { epoch: u64, source: SourceId, bindings: BTreeMap<u64, Binding> },
+    /// To every member of that epoch: which of these batches, each an ordinal and a digest, has it synced?
+    Holds { epoch: u64, source: SourceId, batches: Vec<(u64, u64)> },
     /// To every member of that epoch, before `Close`: bind the stream to this list, and sync it.
     PrepareClose { epoch: u64, source: SourceId, digests: BatchDigests },
     /// To a member of that epoch: store the second replica of a batch.
@@ -136,7 +138,10 @@ impl Request {
 
     /// Whether it is a client's request that may be large, and so must not share a connection with urgent ones.
     pub fn is_bulky(&self) -> bool {
-        matches!(self, Self::Submit { .. } | Self::PrepareClose { .. } | Self::Lookup { .. } | Self::Echo(_))
+        matches!(
+            self,
+            Self::Submit { .. } | Self::Holds { .. } | Self::PrepareClose { .. } | Self::Lookup { .. } | Self::Echo(_)
+        )
     }
 
     /// Wraps this request, so that whichever node gets it passes it on to `to`.
@@ -176,8 +181,8 @@ pub(crate) enum Response {
     OfJob(u64, Box<Response>),
     /// The batch is saved, but without the third copy that the job asks for.
     SavedTwice,
-    /// The list of a stream's digests is saved, and this member holds the batches with these ordinals.
-    Held(FixedBitSet),
+    /// The answer to [`Request::Holds`], and to [`Request::PrepareClose`] once the list is saved.
+    Held(Box<copies::Held>),
     /// The answer to [`SpareRequest::Holds`], with where the node runs.
     HeldAt(Location, FixedBitSet),
     /// The answer to [`SpareRequest::KeepBatch`] of a node that has no use for that version.

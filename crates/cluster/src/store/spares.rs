@@ -32,6 +32,11 @@ impl Store {
         is_sound.then(|| held.map(|(at, _)| at).collect())
     }
 
+    /// How many replicas it lists, spares included.
+    pub fn replica_count(&self) -> usize {
+        self.state.lock().replicas.len()
+    }
+
     /// Reads a replica for which no program waits. If that fails, the patrol tells the team.
     pub async fn fetch_unawaited(self: &Arc<Self>, version: BatchVersion) -> Option<Batch> {
         self.fetch(version).await.inspect_err(|_| self.state.lock().has_dropped_replicas = true).ok()

@@ -2,7 +2,8 @@
 //!
 //! 1. A client has any member *save* a batch, which syncs it on two nodes. That keeps no other reads out.
 //! 2. Once all earlier batches are saved too, it has every member [bind](crate::binding) the batch, and only then calls it
-//!    acknowledged. The member of rank 0 is asked before the rest, so it decides between clients that race.
+//!    acknowledged. The member of rank 0 is asked before the rest, so it decides between clients that race. If another team has
+//!    saved the batch, the client first saves it again, or waits until this one *holds* as many copies as saving would make.
 //! 3. To close the stream, it sends every member the list of all its digests, in the same way. That binds the whole stream
 //!    and its end, so the leader may get the closing in any later epoch. Each says which of the batches it holds.
 //! 4. The leader closes the stream with the list's checksum. From then on only the listed versions are accepted or counted.
@@ -18,6 +19,8 @@ use thresh_reads::Batch;
 use super::Store;
 use super::replicator::Replicator;
 use crate::binding::{Binding, Bindings, cannot_confirm, other_reads};
+use crate::config::Location;
+use crate::protocol::copies::{Held, Redundancy};
 use crate::protocol::{Durability, Response};
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
 
@@ -26,6 +29,9 @@ pub(crate) struct SubmitHandler {
     pub store: Arc<Store>,
     pub replicator: Arc<Replicator>,
     pub interrupter: Interrupter,
+    pub location: Location,
+    /// What the team gives each batch whose copies it restores.
+    pub restored: Redundancy,
     /// Is called for each batch that has been saved, to show progress.
     pub on_saved: Box<dyn Fn(&Source) + Send + Sync>,
     /// Ends the job if this member has no memory for streams of so many batches in all.
@@ -99,12 +105,35 @@ impl SubmitHandler {
         self.record(move |store| store.put_bindings(epoch, source, new)).await
     }
 
+    /// Answers [`Response::Held`] for batches that an earlier team has saved, each an ordinal and a digest.
+    pub async fn holds(&self, source: SourceId, batches: Vec<(u64, u64)>) -> Response {
+        if let Some(hindrance) = &self.hindrance {
+            return Response::Later(hindrance.clone());
+        }
+        let wanted = self.replicator.placement_for_clients.redundancy(self.replicator.copies);
+        let sync = async { if self.spares_disk { Response::Done } else { self.record(|_| Ok(true)).await } };
+        self.held_after(sync, source, batches, wanted).await
+    }
+
     /// Checks the list with which a client wants to close a stream, and answers [`Response::Held`] once it is synced.
     pub async fn prepare_close(&self, stream: &Source, digests: BatchDigests) -> Response {
-        let digests = Arc::new(digests);
-        let version = |ordinal| Some((BatchId { source: stream.id, ordinal }, digests.get(ordinal)?));
-        match self.take_list(stream, digests.clone()).await {
-            Response::Done => Response::Held(self.store.holds((0..).map_while(version)).unwrap_or_default()),
+        let batches = (0..).map_while(|ordinal| Some((ordinal, digests.get(ordinal)?))).collect();
+        self.held_after(self.take_list(stream, Arc::new(digests)), stream.id, batches, self.restored).await
+    }
+
+    /// It looks before the `sync`, which need not cover a copy that comes later.
+    async fn held_after(
+        &self,
+        sync: impl Future<Output = Response>,
+        source: SourceId,
+        batches: Vec<(u64, u64)>,
+        wanted: Redundancy,
+    ) -> Response {
+        let versions = batches.into_iter().map(|(ordinal, digest)| (BatchId { source, ordinal }, digest));
+        let (batches, copies) = (self.store.holds(versions).unwrap_or_default(), self.store.replica_count());
+        let (location, lacks_third_copy) = (self.location.clone(), self.lacks_third_copy);
+        match sync.await {
+            Response::Done => Response::Held(Box::new(Held { location, batches, wanted, lacks_third_copy, copies })),
             failure => failure,
         }
     }

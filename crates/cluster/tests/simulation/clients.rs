@@ -72,12 +72,19 @@ pub async fn submit_for_ever(
     submit_batches(&stream, &judge, 0, ordinals.cycle(), 8, &count).await
 }
 
-/// Saves the whole stream, and has it acknowledged only after a `delay`.
-pub async fn acknowledge_late(client: Arc<Client>, judge: Arc<Judge>, delay: Duration) -> Result<(), ClientError> {
+/// Saves the whole stream, and has it acknowledged only after a `delay`. Like a client with a long compressed pipe, it
+/// may not keep the batches until then.
+pub async fn acknowledge_late(
+    client: Arc<Client>,
+    judge: Arc<Judge>,
+    delay: Duration,
+    keeps: bool,
+) -> Result<(), ClientError> {
     let Input { declared, batches, .. } = &judge.workload.inputs[0];
     let (stream, to_save, mut saved) = (client.stream(&declared.name).await?, judge.now(), Vec::new());
     for (ordinal, batch) in (0..).zip(batches) {
-        saved.push(stream.save(ordinal, batch).await?);
+        let batch = stream.save(ordinal, batch).await?;
+        saved.push(if keeps { batch } else { batch.unkept() });
     }
     judge.count(LATE_BATCHES, saved.len());
     sleep(delay).await;

@@ -253,10 +253,32 @@ impl Script {
         self.await_exit(port)
     }
 
+    /// Starts a client that has one batch after the other acknowledged.
+    pub fn start_to_save_slowly(&mut self) -> Port {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, |client, judge| async move {
+            for ordinal in 0..judge.workload.inputs[0].batches.len() {
+                clients::submit_range(client.clone(), judge.clone(), 0, [ordinal]).await?;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            Ok(())
+        });
+        port
+    }
+
     /// Starts a client that saves the whole stream, and returns when this `delay` is left until it asks to have that acknowledged.
     pub fn save_unacknowledged(&mut self, delay: Duration) -> Port {
+        self.save_before_acknowledging(delay, true)
+    }
+
+    /// The same for a client that cannot save them again.
+    pub fn save_unkept(&mut self, delay: Duration) -> Port {
+        self.save_before_acknowledging(delay, false)
+    }
+
+    fn save_before_acknowledging(&mut self, delay: Duration, keeps: bool) -> Port {
         let port = self.nodes().end;
-        self.cluster.start_client(port, move |client, judge| clients::acknowledge_late(client, judge, delay));
+        self.cluster.start_client(port, move |client, judge| clients::acknowledge_late(client, judge, delay, keeps));
         self.wait_until("the batches are saved", |job| job.judge().tally().contains_key(clients::LATE_BATCHES));
         self.saved = self.batches();
         port

@@ -90,13 +90,10 @@ pub fn run(args: &Args) -> Result<()> {
         let reads = files.open(stream.source().declared.batch_size, Duration::from_secs(args.contact.timeout))?;
         let reads = reads.map(|it| Stream { sound_file: sound.next().flatten(), ..it });
         let saved: Report = |batch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
-        let (digests, rest) = tokio::task::block_in_place(|| save_all(&runtime, &stream, reads, Some(saved)))?;
+        let digests = tokio::task::block_in_place(|| save_all(&runtime, &stream, reads, Some(saved)))?;
         if !args.no_close {
             stream.close(&digests).await?;
-            rest.iter().try_for_each(saved)?;
             writeln!(stdout(), "closed {}", digests.batches())?;
-        } else if !rest.is_empty() {
-            tracing::warn!("the last {} batches are acknowledged only when the stream is closed", rest.len());
         }
         Ok(())
     })
@@ -147,18 +144,17 @@ type Report = fn(&SavedBatch) -> Result<()>;
 
 /// Submits all of `reads`, and blocks until they bind the stream. Nobody is promised anything of single batches.
 pub fn submit_all(runtime: &Handle, stream: &Submission, reads: Lane<Stream>) -> Result<BatchDigests> {
-    save_all(runtime, stream, reads, None).map(|(digests, _)| digests)
+    save_all(runtime, stream, reads, None)
 }
 
 /// Saves all of `reads`, and calls `report` for each batch as it is acknowledged, in order. Only with a report are batches kept
-/// in memory for a later team. If too many have waited for a checksum to be kept, it gives them and all later ones, which only the
-/// closing of the stream acknowledges.
+/// in memory for a later team. If too many have waited for a checksum to be kept, they and all later ones are acknowledged at the end.
 fn save_all(
     runtime: &Handle,
     stream: &Submission,
     reads: Lane<Stream>,
     report: Option<Report>,
-) -> Result<(BatchDigests, Vec<SavedBatch>)> {
+) -> Result<BatchDigests> {
     let (source, began) = (stream.source(), Instant::now());
     let reads = reads.map(|it| Stream { reading: stream.reading(), ..it });
     let (label, mut throughput) =
@@ -183,7 +179,7 @@ fn save_all(
         };
         tokio::select! { biased; result = all => result, result = until_failure => result }
     };
-    let (in_doubt, digests, rest) = std::thread::scope(|scope| {
+    let (digests, mut rest) = std::thread::scope(|scope| {
         let acknowledging = scope.spawn(|| runtime.block_on(acknowledge).inspect_err(|_| lift_limit()));
         // The channel is closed only if acknowledging has failed, and that error is the one that counts.
         let digests = measure(source.declared.batch_size, reads, |ordinal, batch| {
@@ -197,7 +193,11 @@ fn save_all(
             if saved.is_in_doubt {
                 lift_limit();
             }
-            let saved = if *limit.borrow() < u64::MAX { saved } else { saved.unkept() };
+            let saved = match (report, *limit.borrow()) {
+                (None, _) => saved.unpromised(),
+                (_, u64::MAX) => saved.unkept(),
+                _ => saved,
+            };
             let mut probation = probation.lock();
             probation.take(saved)?;
             if probation.has_given_up() {
@@ -209,15 +209,15 @@ fn save_all(
         if digests.is_err() {
             failure.notify_one();
         }
-        acknowledging.join().expect("a panic ends the process").and_then(|in_doubt| Ok((in_doubt, digests?, rest)))
+        acknowledging.join().expect("a panic ends the process").and_then(|left| Ok((digests?, [left, rest].concat())))
     })?;
-    if let Some(report) = report.filter(|_| !in_doubt.is_empty()) {
-        runtime.block_on(stream.confirm(&digests))?;
-        in_doubt.iter().inspect(|batch| throughput.add(&label, batch)).try_for_each(report)?;
+    if let Some(report) = report {
+        rest.sort_by_key(|batch| batch.ordinal);
+        runtime.block_on(stream.acknowledge_rest(&rest, &digests))?;
+        rest.iter().inspect(|batch| throughput.add(&label, batch)).try_for_each(report)?;
     }
-    rest.iter().for_each(|batch| throughput.add(&label, batch));
     throughput.log(&label, "in all");
-    Ok((digests, rest))
+    Ok(digests)
 }
 
 /// Cuts reads into batches, visits each, and returns their digests.

@@ -60,6 +60,8 @@ impl Ingest<'_> {
             store: self.store.clone(),
             replicator: self.replicator.clone(),
             interrupter: self.member.team.interrupter(),
+            location: self.config.location.clone(),
+            restored: self.member.placement_for_streams().redundancy(self.member.copies),
             on_saved: Box::new(move |stream| reporter.count_submitted_batch(stream.is_open())),
             ensure_room: Box::new(self.limit_on_batches()),
             hindrance: self.hindrance_to_streams(),

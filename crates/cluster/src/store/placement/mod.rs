@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 
 use crate::config::Location;
+use crate::protocol::copies::Redundancy;
 
 /// No member sends its copies to more nodes than this.
 const MOST_PARTNERS: usize = 16;
@@ -133,6 +134,12 @@ impl Placement {
     /// member gets the same answer.
     pub fn are_enough(&self, holders: &[usize], copies: usize) -> bool {
         self.shortfall(holders, copies) == 0
+    }
+
+    /// What holders have that [are enough](Self::are_enough).
+    pub fn redundancy(&self, copies: usize) -> Redundancy {
+        let [nodes, hosts, racks] = self.room.map(|room| room.min(copies));
+        Redundancy { racks, hosts, nodes }
     }
 
     /// The [targets](Self::targets) for something that only this member has.

@@ -9,6 +9,7 @@ use crate::disk::Ailment;
 use crate::entropy::{one_in, pick};
 use crate::network::{Port, Trouble};
 use crate::script::{Script, seconds};
+use crate::workload::Workload;
 
 /// Sends SIGTERM, and takes the disks away once the nodes have left.
 fn take_away(job: &mut Script, nodes: &[Port]) {
@@ -44,6 +45,25 @@ pub fn the_only_heir_gets_all_batches_however_slow_it_is() -> Script {
     job.start_crashed();
     assert!(job.status().faults.iter().all(|it| it.node != Some(heir)), "{:?}", job.status().faults);
     job
+}
+
+/// The client goes on all the while, and the heir is slow to read its copies when it is asked to.
+pub fn hosts_that_have_handed_over_take_no_more_batches() -> Script {
+    let mut job = job_of(6, |it| {
+        it.racks = vec![0, 0, 1, 1, 2, 2];
+        it.enlarge(10);
+        it.cut_into(600);
+    });
+    job.start_all();
+    job.await_whole_team();
+    let (heir, client) = (pick(&[0, 5]), job.start_to_save_slowly());
+    job.wait(seconds(pick(&[2, 5])));
+    job.afflict([heir], Some(Ailment::Slow(pick(&[10, 30]))));
+    let leaving = job.others(&[heir]);
+    take_away(&mut job, &leaving);
+    job.afflict([heir], None);
+    job.kill([client]);
+    job.abandon()
 }
 
 pub fn a_leaving_host_stays_until_its_own_file_has_arrived() -> Script {
@@ -180,6 +200,56 @@ pub fn a_closing_fails_while_batches_of_its_stream_are_on_no_disk() -> Script {
     assert!(refusal.contains("are on no live node"), "{refusal}");
     job.save(0..job.batches()).unwrap();
     job.take_for_closed()
+}
+
+/// Four nodes, of which 2 and 3 are a host or a rack of their own, or hold third copies.
+fn with_two_sides() -> Script {
+    let mut workload = Workload::streamed(pick(&[&[0, 0, 1, 1], &[0, 1, 2, 3]]));
+    match workload.hosts[1] {
+        0 => {}
+        _ if one_in(2) => workload.racks = vec![0, 0, 1, 1],
+        _ => workload.spec.most_copies = 3,
+    }
+    workload.cut_into(60);
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.await_whole_team();
+    job
+}
+
+/// Replaces the second side once the first has two copies of everything, and has the new one take its time over each batch.
+fn replace_second_side(job: &mut Script) {
+    job.destroy([2, 3]);
+    await_copies(job, 2);
+    job.afflict([2, 3], Some(Ailment::Slow(200)));
+    job.start([2, 3]);
+}
+
+fn assert_second_side_has_all(job: &mut Script) {
+    let short = job.judge().copies().into_values().filter(|holders| holders.last() < Some(&2)).count();
+    assert_eq!(short, 0, "promise 1: batches are called saved before their copies are restored");
+    job.afflict([2, 3], None);
+}
+
+pub fn batches_that_a_client_has_not_kept_are_acknowledged_only_with_all_copies() -> Script {
+    let mut job = with_two_sides();
+    let (client, end) = (job.save_unkept(seconds(30)), job.judge().now() + seconds(pick(&[25, 28])));
+    job.destroy([2, 3]);
+    job.wait_until("the client is about to ask", |job| job.judge().now() > end);
+    replace_second_side(&mut job);
+    job.await_exit(client).unwrap();
+    assert_second_side_has_all(&mut job);
+    job
+}
+
+pub fn a_closing_waits_for_the_copies_on_a_host_that_has_been_replaced() -> Script {
+    let mut job = with_two_sides();
+    job.save_rest();
+    replace_second_side(&mut job);
+    job.wait_until("they are at work", |job| [2, 3].iter().all(|&node| job.epoch_at_work(node).is_some()));
+    job.close();
+    assert_second_side_has_all(&mut job);
+    job
 }
 
 pub fn a_small_rack_gets_a_copy_of_what_only_the_large_one_can_read() -> Script {
