@@ -315,7 +315,7 @@ not in this repository, since the tests have taken their place.
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
 - [A node waited up to 38 s for silent hosts, and not 30](lone-node-overstays-its-wait-for-silent-hosts.md)
 - [The only host with the results deletes a lost host's reads](lone-publisher-deletes-the-reads-that-were-to-stay.md)
-- [A long compressed pipe is acknowledged on one host (open)](long-compressed-pipe-is-acknowledged-on-one-host.md)
+- [A long compressed pipe was acknowledged on one host](long-compressed-pipe-is-acknowledged-on-one-host.md)
 - [A long contig takes a node over `--memory` (open for a unitig of tens of megabases)](long-contig-exceeds-memory.md)
 - [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [A very long gap exceeded the memory](long-gap-exceeds-memory.md)

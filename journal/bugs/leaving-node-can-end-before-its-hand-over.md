@@ -27,5 +27,14 @@ The first version handed over a file that had been edited since the job began, a
 On a link of 5 to 10 kB/s, `a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats` fails in 4 of 200 seeds at `a13c4aef`. The logs of a later build show two ways.
 The node's questions to the others time out three times in a row, and it ends. Or teams take it back and lose it until the pause limit. No fix was tried.
 
+## Batches that came after the hand-over
+
 An independent tester of recorded histories, a model, sent SIGTERM to five of six hosts during a stream. In one of 28 runs, an acknowledged batch was then on no host that stayed.
-By reading, `Node::leave` fences nothing, so a leaving node can save and bind a batch after its last hand-over. That has not been repeated, and no fix was tried.
+
+**Cause.** A node that was still in the team went on saving batches while it handed over, by a list that could be 5 s old. Where only leaving nodes were in a second rack, both copies could go to those.
+
+**Fix.** Before its last hand-over, a node's store stops taking batches from any team.
+
+**Test.** `hosts_that_have_handed_over_take_no_more_batches`.
+
+**Cost.** A stream that needs a leaving host for its copies pauses a few seconds sooner.

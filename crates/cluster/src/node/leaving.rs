@@ -49,6 +49,7 @@ impl Node {
             }
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
+        self.context.store.take_no_more();
         self.copier.hand_over(self.context.clone(), deadline).await;
         // What a cleaner has deleted since the last look would go with the process.
         let NodeContext { store, manifest, .. } = &*self.context;

@@ -25,6 +25,7 @@
 //!   list, so that the team finds a single replica in its next epoch and makes another.
 //! - Once the store is fenced at an epoch, it takes no batch that is sent in an earlier one. So whatever is
 //!   acknowledged in one epoch is in the lists with which both of its holders begin the next. So it is with bindings.
+//! - Once its node has begun its last hand-over, it takes no batch from a team. None is acknowledged that the hand-over could miss.
 //! - After a failed sync nothing is known of what is on the disk, and the store takes no more.
 
 mod dropped;
@@ -168,6 +169,8 @@ struct State {
     has_dropped_replicas: bool,
     /// The earliest epoch that is not over.
     fence: u64,
+    /// See [`Store::take_no_more`].
+    is_handing_over: bool,
     /// All segments, except those that have been deleted and made good.
     segments: Vec<Arc<dyn File>>,
     /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
@@ -276,6 +279,11 @@ impl Store {
         state.fence = state.fence.max(epoch);
     }
 
+    /// Refuses from now on every batch that is sent in any epoch, since the node is about to hand over those that it has.
+    pub fn take_no_more(&self) {
+        self.state.lock().is_handing_over = true;
+    }
+
     /// The sources of which there is any replica.
     pub fn sources(&self) -> BTreeSet<SourceId> {
         self.state.lock().replicas.keys().map(|(id, _)| id.source).collect()
@@ -298,7 +306,7 @@ impl Store {
             let mut state = self.state.lock();
             state.check_syncs()?;
             // A sync would show it if the replica's file has been deleted meanwhile.
-            let is_in_time = epoch >= state.fence;
+            let is_in_time = state.takes_batches_of(epoch);
             if let Some(replica) = state.replicas.get_mut(&key) {
                 replica.is_spare &= !is_in_time;
                 let file = replica.file.clone();
@@ -310,7 +318,7 @@ impl Store {
         }
         let write = |file: &dyn File, offset| segment::write_replica(file, offset, version, is_first, batch);
         let (mut state, place) = self.append(write)?;
-        let is_in_time = epoch >= state.fence;
+        let is_in_time = state.takes_batches_of(epoch);
         if is_in_time {
             state.unreadable.retain(|other| other.key() != key);
             state.replicas.insert(key, Replica::new(version, is_first, batch, place));
@@ -568,6 +576,10 @@ impl State {
                 self.proven.entry(source).or_default().push((epoch, checksum))
             }
         }
+    }
+
+    fn takes_batches_of(&self, epoch: u64) -> bool {
+        epoch >= self.fence && !self.is_handing_over
     }
 
     /// Takes on bindings, unless the epoch in which they came is over. Returns whether it did.

@@ -314,7 +314,6 @@ fn a_seed_in_which_a_leader_once_gave_way_to_its_own_group_passes() {
 fn rare_seeds_are_expected_to_fail() {
     expect_failure(52_007_292, &Run::Elastic, "the job has no such stream");
     expect_failure(51_017_370, &Run::Elastic, "node 4 has not saved a batch in time");
-    expect_failure(61_101_062, &Run::Copies, "stays on nodes");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(61_034_575, &Run::Paired, "left out: lost node 6: it cannot reach nodes 0");
