@@ -21,6 +21,8 @@
 | 13005999 | A serving job made no progress | [It left out a slow node that it needed](slow-node-is-left-out-though-the-rest-lack-a-majority.md) | That node stays |
 | 43014881 | The simulator hung | [A lock was held during a read](epoch-waits-for-a-read-that-hangs-in-the-background.md) | The lock is gone |
 | 61034611 | A paused job elected a leader every 0.8 s, and never went on | [A new leader left its own group](new-leader-gives-way-to-its-own-group.md) | It goes only by answers in its own term |
+| 61101062 | A batch stayed on one of two sound nodes | [The other listed a copy that nobody synced](unsynced-copy-counts-without-a-team.md) | It syncs |
+| 61100263, 61100428, 61101717, 61102477, 61104453, 61105538 | A batch seemed short of copies | A cleaner had deleted all copies while the nodes were down, and a client was sending it again. The judge looked between the first sync and the last | The judge was wrong. It gives 3 s to a batch that was on no disk |
 | 51001357, 51003419, 51015309 | A client got no answer from a job that rightly asked for `--gone` | Most hosts were replaced before they had begun their program. The simulated user counted only those that had, and gave no word | The simulator was wrong. Its user also counts half of all nodes |
 
 ## Open
@@ -28,12 +30,11 @@
 | Seeds | What happens | Cause |
 |---|---|---|
 | 12010009, 27016491 | The job succeeds, but other nodes fail with "stopped by a client" | The first member of a serving team of two is cut off for good, and serves alone. A stop [reaches the paused side too](stop-leaves-cut-off-nodes-to-ask-for-a-retry.md) |
-| 43044360, 13013252, 9020060 | A peer exits with 1, though a retry could work | It [misses the crash of the others](cut-off-node-asks-for-a-retry-that-cannot-work.md). `a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry` scripts that |
+| 43044360, 13013252, 9020060, 61102144 | A peer exits with 1, though a retry could work | It [misses the crash of the others](cut-off-node-asks-for-a-retry-that-cannot-work.md). `a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry` scripts that |
 | 51017370 | A client gets no answer for 34 s | Four of six nodes have moved. It finds relays for three of them, and none for the fourth. By reading, each try makes one search among three nodes, and the tries grow longer. No fix was tried |
 | 61031236 | A node has not exited 190 s after the success, with a pause limit of 150 s | It is cut off, and has a failing disk and an OUT of its own. After 30 s it goes on alone, and only then does its pause limit begin. By the log, that is renewed once, and has 12 s left. No fix was tried |
 | 61034575 | A sound host is left out | Its link to a lossy leader fails a check. By reading, a tie spares the leader. Breaking the tie by [delayed heartbeats](lossy-hosts-connection-is-renewed-in-vain.md) did not change this seed, and was undone |
-| 61104659 | Three of five nodes find no leader | Two nodes are lost for good, and two more then lose their disks. Why the three found no group, and whether they should, was not traced |
-| 61102144 | A node of a job that lacks a leader is refused, which the judge does not accept | Not traced |
+| 61104659 | The job waits for a client | Four of five disks are lost, and with them every record of a closing. The fifth node had left before it. By the log, the job is right to wait, and the simulated user sends nothing again since no batch is lost |
 | 41031448 | The job succeeds, but a node is refused as left over | Seven of nine nodes lose their disks while the other two are paused, and [draw a new job](node-is-refused-by-a-job-that-was-drawn-anew.md) of the same files |
 | 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
 | 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |
@@ -67,11 +68,11 @@ All nine are in the tables above.
 On a draft of `d96e1bfa`, 22 of the 19,700 from 51000000 failed. Four are above. In 18 a batch stayed on one node. The two of those that were read had a single host, where the draft made no copies without a team.
 With the fixes above, 2 of the 8,000 from 52000000 failed: 52001564, 52007292. In 52001564, with racks, a batch stays on one node though all nine are sound. That is open, and untraced.
 
-At `a13c4aef`, 3 of the 50,000 from 61000000 failed, in the same mix as those from 43000000: 61031236, 61034575 and 61034611, all with pairs. Seeds 61102144 and 61104659 are from other kinds of run, from 61100000. So are eight that are untraced. In 61100380 a job stays paused for nodes that have moved. In 61100263, 61100428, 61101062, 61101717, 61102477, 61104453 and 61105538, of the runs that lose copies, a batch keeps too few among sound nodes.
+At `a13c4aef`, 3 of the 50,000 from 61000000 failed, in the same mix as those from 43000000: 61031236, 61034575 and 61034611, all with pairs. Seeds 61102144 and 61104659 are from other kinds of run, from 61100000. So are the seven in which a batch was short of copies, and 61100380. In that one, three of eight nodes have moved, and the job asks for a `--gone` that the judge does not expect.
 
 **Test.** `rare_seeds_are_expected_to_fail`, the scripts in `rare_causes.rs`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes was at first only named at the end of a run. That failed no test, since any change of timing can bring it about.
 
 **Races.** `expect_failure` now fails if its seed passes, unless the seed is among `RACES`. Eleven were put there at `4d8eec97`. Six more passed after the store and the stop were mended: 21000178, 27016491, 27048289, 31004231, 43003273 and 43049845.
-Those six must now go on passing. So must 43044360, 52001564 and 61031236, which came to pass after `94d68b72` with no known fix. Their causes stay open. In 61101062 a batch still stays on one node.
+Those six must now go on passing. So must 43044360, 52001564 and 61031236, which came to pass after `94d68b72` with no known fix. Their causes stay open.
 A seed replays exactly on the commit that recorded it, and that builds in about three minutes with the project's own crates unoptimised. So no seed is ever too old to trace.

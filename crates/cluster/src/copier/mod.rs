@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
-use futures_util::future::{FutureExt, join_all};
+use futures_util::future::{FutureExt, join, join_all};
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use thresh_reads::Batch;
 use tokio::sync::{Mutex, OnceCell};
@@ -79,7 +79,7 @@ enum Goal {
     GivenToTeam,
     /// Every batch is on a node that stays.
     HandedOver,
-    /// Such a node has just read each of those of the streams.
+    /// Such a node has just read and synced each of those of the streams.
     Verified,
 }
 
@@ -184,7 +184,7 @@ impl Copier {
 
     /// Works for one round.
     async fn copy(&self, goal: Goal) -> Round {
-        let (Follower { config, store, progress, .. }, rpc) = (&*self.follower, &*self.rpc.lock().await);
+        let (Follower { config, store, progress, contact, .. }, rpc) = (&*self.follower, &*self.rpc.lock().await);
         let mut replicas = store.all_replicas();
         let Some(manifest) = self.follower.manifest.latest() else { return Round::Done };
         let covered = manifest.sources.iter().filter(|it| goal.covers(it, &manifest.view));
@@ -198,7 +198,9 @@ impl Copier {
 
         let (is_leaving, verifies) = (matches!(goal, Goal::HandedOver | Goal::Verified), goal == Goal::Verified);
         let copies = if is_leaving { 1 } else { config.spec.most_copies };
-        let own = (goal == Goal::Restored && store.is_sound()).then_some(&config.location);
+        // An earlier process may have ended before it synced.
+        let is_synced = goal == Goal::Restored && timeout(manifest.view.disk_timeout(), store.sync()).await.is_ok();
+        let own = (is_synced && store.is_sound()).then_some(&config.location);
         let safety = |takers: &[Taker], at: usize, new: Option<&Taker>| {
             let holders = takers.iter().filter(|it| it.held.contains(at)).chain(new);
             Redundancy::of(holders.map(|it| &it.location).chain(own), copies)
@@ -215,7 +217,8 @@ impl Copier {
         let ask = |node| async move {
             let mut answer = rpc.call_unless_still(limit, node, question).await;
             // Once the job has published, a blank node is more likely to be of the next one.
-            if matches!(answer, Ok(Response::Introduce)) && progress.report().published.is_none() {
+            let is_over = progress.report().published.is_some() || contact.borrow().has_ended;
+            if matches!(answer, Ok(Response::Introduce)) && !is_over {
                 answer = rpc.call_unless_still(limit, node, introduction).await;
                 if let Ok(Response::Done) = answer {
                     answer = rpc.call_unless_still(limit, node, question).await;
@@ -321,7 +324,7 @@ impl Copier {
         }
         let is_blank = manifest.inspect(|_| ()).is_none() && store.is_empty();
         if let SpareRequest::HoldsSound(versions) = &request {
-            let _ = timeout(TIME_TO_VERIFY, store.verify(versions.clone().into_iter(), 0)).await;
+            let _ = timeout(TIME_TO_VERIFY, join(store.verify(versions.clone().into_iter(), 0), store.sync())).await;
         }
         let written = match request {
             SpareRequest::KeepManifest(offered) => {

@@ -91,6 +91,15 @@ impl Disk {
         Self(Arc::new(Mutex::new(Volume { files, names, ..Volume::default() })))
     }
 
+    /// Adds a file, as if a process had written it and then died.
+    pub fn write_unsynced(&self, name: &str, bytes: &[u8]) {
+        let (mut volume, mut content) = (self.0.lock(), Content::default());
+        content.change(Change::Write(0, bytes.to_vec()));
+        let number = volume.files.len();
+        volume.files.push(content);
+        volume.change_names(|names| names.extend([(name.to_owned(), number)]));
+    }
+
     pub fn set_ailment(&self, ailment: Option<Ailment>) {
         self.0.lock().ailment = ailment;
     }

@@ -313,7 +313,7 @@ fn a_seed_in_which_a_leader_once_gave_way_to_its_own_group_passes() {
 #[test]
 fn rare_seeds_are_expected_to_fail() {
     expect_failure(52_007_292, &Run::Elastic, "the job has no such stream");
-    expect_failure(51_017_370, &Run::Elastic, "node 4 has not saved a batch in time");
+    expect_failure(51_017_370, &Run::Elastic, "has not saved a batch in time");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(61_034_575, &Run::Paired, "left out: lost node 6: it cannot reach nodes 0");
@@ -337,6 +337,12 @@ fn seeds_that_have_come_to_pass_still_do() {
     campaign::run_all(vec![43_044_360], &Run::MatePairs);
     campaign::run_all(vec![61_031_236], &Run::Paired);
     campaign::run_all(vec![43_049_845], &Run::Series);
+}
+
+#[test]
+fn seeds_in_which_a_batch_once_seemed_short_of_copies_pass() {
+    campaign::run_all(vec![61_101_062, 61_102_477, 61_104_453], &Run::Copies);
+    campaign::run_all(vec![61_100_263, 61_100_428, 61_101_717, 61_105_538], &Run::Standby);
 }
 
 #[test]

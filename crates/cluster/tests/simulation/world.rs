@@ -68,6 +68,8 @@ pub struct World {
     backups: Vec<Image>,
     next_backup: Duration,
     last_disturbed: Duration,
+    /// When each acknowledged batch was last seen to be on no disk.
+    last_lacked: BTreeMap<String, Duration>,
     /// When a process of another job last had each node's address.
     strangers_seen: BTreeMap<Port, Duration>,
     /// The latest epoch.
@@ -104,6 +106,7 @@ impl World {
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
             last_disturbed: judge.now(),
+            last_lacked: BTreeMap::new(),
             strangers_seen: BTreeMap::new(),
             epoch: 0,
             finished: None,

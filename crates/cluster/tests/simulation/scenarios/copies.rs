@@ -131,6 +131,35 @@ pub fn survivors_without_a_team_restore_their_copies() -> Script {
     job
 }
 
+/// The survivors have sent each other their batches, and are killed before either has synced them.
+fn restarted_with_unsynced_copies() -> Script {
+    let mut job = without_first_rack();
+    job.kill([2, 3]);
+    let images = [2, 3].map(|node| job.judge().disk(node).durable());
+    for (node, image) in [3, 2].into_iter().zip(images) {
+        for (name, bytes) in image.iter().filter(|(name, _)| name.starts_with("batches-")) {
+            job.judge().disk(node).write_unsynced(name, bytes);
+        }
+    }
+    assert_eq!(job.judge().fewest_copies(), 1);
+    job.start([2, 3]);
+    job
+}
+
+pub fn survivors_without_a_team_sync_what_their_earlier_processes_wrote() -> Script {
+    let mut job = restarted_with_unsynced_copies();
+    job.wait(seconds(30));
+    await_copies(&mut job, 2);
+    job.abandon()
+}
+
+pub fn an_heir_syncs_what_its_earlier_process_wrote() -> Script {
+    let mut job = restarted_with_unsynced_copies();
+    job.wait(seconds(3));
+    take_away(&mut job, &[pick(&[2, 3])]);
+    job.abandon()
+}
+
 pub fn a_host_that_leaves_without_a_team_hands_over() -> Script {
     let mut job = without_first_rack();
     take_away(&mut job, &[pick(&[2, 3])]);

@@ -45,6 +45,8 @@ scenarios! {
     copies::a_blank_replacement_takes_over_from_the_last_host_of_a_paused_job: 12,
     copies::the_last_two_of_many_hosts_find_each_other: 2,
     copies::survivors_without_a_team_restore_their_copies: 8,
+    copies::survivors_without_a_team_sync_what_their_earlier_processes_wrote: 4,
+    copies::an_heir_syncs_what_its_earlier_process_wrote: 4,
     copies::a_host_that_leaves_without_a_team_hands_over: 8,
     copies::what_a_host_with_a_full_disk_supplies_gets_two_copies: 8,
     copies::a_cleaner_costs_no_batch_of_a_stream_or_a_file: 12,

@@ -18,6 +18,8 @@ pub const BESIDE_STANDBY: &str = "losses while a host stands by";
 pub const OF_THREE_COPIES: &str = "losses in a job of three copies";
 /// Copies must be restored within this time, with a team or without.
 const RESTORING_LIMIT: Duration = Duration::from_secs(45);
+/// The copies of a batch that was lost, and that a client sends again, are synced one after another within this time.
+const RESENDING_LIMIT: Duration = Duration::from_secs(3);
 /// Connections and disks may still suffer from a fault for this long after it has been mended.
 const AFTER_EFFECTS: Duration = Duration::from_secs(20);
 
@@ -34,12 +36,12 @@ impl World {
         }
     }
 
-    pub(super) fn check_copies_at_rest(&self) {
+    pub(super) fn check_copies_at_rest(&mut self) {
         let since = self.last_disturbed.max(self.cluster.last_start_or_exit);
         if !self.in_force.is_empty() || self.judge.now() < since + RESTORING_LIMIT || self.finished.is_some() {
             return;
         }
-        let (sound, workload) = (self.sound_nodes(), &self.judge.workload);
+        let (sound, workload, now) = (self.sound_nodes(), &self.judge.workload, self.judge.now());
         // The nodes, the hosts and the racks, as far as more of them would be safer.
         let spread = |nodes: &BTreeSet<Port>| {
             let hosts = BTreeSet::from_iter(nodes.iter().map(|&node| workload.hosts[node])).len();
@@ -50,8 +52,12 @@ impl World {
             let staying = holders.iter().copied().filter(|&node| self.cluster.stays(node)).collect();
             let are_enough = spread(&staying).into_iter().zip(spread(&sound)).all(|(has, could)| has >= could);
             self.judge.count(AT_REST, 1);
+            if holders.is_empty() {
+                self.last_lacked.insert(batch.clone(), now);
+            }
+            let is_being_resent = self.last_lacked.get(&batch).is_some_and(|&last| now < last + RESENDING_LIMIT);
             assert!(
-                holders.is_disjoint(&sound) || are_enough,
+                holders.is_disjoint(&sound) || are_enough || is_being_resent,
                 "promise 1: {batch} stays on nodes {holders:?}, though nodes {sound:?} are sound"
             );
         }
