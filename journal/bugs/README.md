@@ -236,6 +236,7 @@ not in this repository, since the tests have taken their place.
 - [A host that served OUT held both copies of a job's reads (open in part)](host-that-serves-out-holds-both-copies.md)
 - [A host with most of a step's cores can take more than `srun --mem` gives it](host-with-most-cores-exceeds-the-memory-of-its-step.md)
 - [A host without reads publishes the last sample if two have one name (open)](host-without-reads-publishes-the-last-sample-under-one-name.md)
+- [Hosts that are just back from a cut make no majority (open)](hosts-just-back-from-a-cut-make-no-majority.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
 - [A backup could fail a job that would do without it](hung-scratch-space-fails-a-job-that-needs-no-backup.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
@@ -685,6 +686,7 @@ not in this repository, since the tests have taken their place.
 - [A folder with unreadable batches and no manifest was not awaited, and was deleted](unread-folder-without-a-manifest-is-deleted.md)
 - [A file that lost its permissions cost a sound node its place](unreadable-file-costs-a-sound-node-its-place.md)
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
+- [A copy that nobody has synced counts, if there is no team](unsynced-copy-counts-without-a-team.md)
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [An upgrade without locks deletes a node's new record](upgrade-without-locks-deletes-the-record.md)

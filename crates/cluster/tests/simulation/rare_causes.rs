@@ -28,6 +28,7 @@ scripts! {
     a_slow_node_stays_if_the_rest_would_lack_a_majority: run_scenario(8),
     a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry: expect_failures("while it was out of touch"),
     a_node_whose_job_was_drawn_anew_takes_part_in_that: expect_failures("node 2 is left over from an earlier job"),
+    most_hosts_serve_on_though_some_are_just_back_from_a_cut: expect_failures("until four serve"),
 }
 
 fn expect_failures(name: &str, words: &str) {
@@ -112,5 +113,18 @@ fn a_node_whose_job_was_drawn_anew_takes_part_in_that() -> Script {
     job.wait(seconds(3));
     job.afflict([0, 1], None);
     job.await_exit(2).unwrap();
+    job
+}
+
+/// See journal/bugs/hosts-just-back-from-a-cut-make-no-majority.md.
+fn most_hosts_serve_on_though_some_are_just_back_from_a_cut() -> Script {
+    let mut job = serving(&Vec::from_iter(0..7));
+    job.assemble();
+    job.partition(&[5, 6]);
+    job.await_status("five serve", |it| it.published && Script::members_of(it) == [0, 1, 2, 3, 4]);
+    job.heal();
+    job.kill([2, 3, 4]);
+    job.await_status("four serve", |it| it.published && Script::members_of(it) == [0, 1, 5, 6]);
+    job.stop_at(&[0, 1, 5, 6]).unwrap();
     job
 }
