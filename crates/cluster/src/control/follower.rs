@@ -412,6 +412,7 @@ impl Follower {
             location: location.clone(),
             inputs: inputs.iter().cloned().map(Arc::new).collect(),
             out: self.out(),
+            out_path: if self.config.spec.own_inputs { self.config.out.display().to_string() } else { String::new() },
             manifest: self.manifest.latest(),
             view: known.view.clone(),
             past: match (self.config.lacks_folder, self.config.is_first_process) {

@@ -48,6 +48,8 @@ pub(crate) struct Hello {
     pub location: Location,
     pub inputs: Vec<Arc<Declared>>,
     pub out: Out,
+    /// The absolute path of that, if each node names its own inputs.
+    pub out_path: String,
     /// See [`crate::Config::unconfirmed_streams`].
     pub unconfirmed_streams: Vec<String>,
     /// See [`crate::Config::has_lost_record`].

@@ -139,3 +139,31 @@ fn a_forced_command_that_a_serving_job_keeps_out_does_not_spoil_its_result() {
     assert_eq!(codes(vec![running]), [0]);
     sandbox.run(&job.replace("assemble", "check"));
 }
+
+#[test]
+fn a_host_that_is_a_sample_ahead_neither_publishes_the_last_nor_adds_its_reads() {
+    for ahead in ["-o out/s2", "-o out/s2 1.fq"] {
+        let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --job-name all --pause-limit 60"));
+        let own = [ahead, "-o out/s1 0.fq", "-o out/s1 0.fq"];
+        let mut nodes = sandbox.start_peers(&job, &own);
+        assert_eq!(codes(vec![nodes.remove(0)]), [1]);
+        assert!(sandbox.logs().contains("has `s2` in its OUT where they all have `s1`"));
+        assert!(!sandbox.path("out/s1/contigs.fa").exists() && !sandbox.path("out/s2/contigs.fa").exists());
+        drop(nodes);
+        assert_eq!(codes(sandbox.start_peers(&format!("{job} --run-id 1"), &own)), [0; 3]);
+        assert!(sandbox.path("out/s2/contigs.fa").exists());
+    }
+}
+
+#[test]
+fn a_host_may_collect_the_results_in_a_folder_of_its_own() {
+    let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --job-name s"));
+    for own in [
+        ["-o results/s", "-o scratch/s 0.fq", "-o scratch/s 0.fq"],
+        ["-o a0", "-o a1 0.fq", "-o a2 0.fq"],
+        ["-o b0 0.fq", "-o b 0.fq", "-o b 0.fq"],
+    ] {
+        assert_eq!(codes(sandbox.start_peers(&job, &own)), [0; 3], "{own:?}");
+        assert!(sandbox.path(own[0].split(' ').nth(1).unwrap()).join("contigs.fa").exists());
+    }
+}

@@ -2,7 +2,7 @@
 
 use super::adoption::Adoption;
 use super::roster::Roster;
-use super::succession;
+use super::{odd_out, succession};
 use crate::protocol::job_state::{Command, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello};
 use crate::source::list_numbers;
@@ -39,6 +39,8 @@ pub(super) fn refusal(roster: &Roster, adoption: &Adoption, node: usize) -> Opti
     let left_over = || format!("node {node} is left over from an earlier job; start it again");
     if follower.report.job.is_some_and(|job| job != manifest.job && adoption.is_finished(job)) {
         Some(format!("node {node} is left over from an earlier job, which has succeeded without it"))
+    } else if let Some(doubt) = odd_out::doubt(roster, node) {
+        Some(doubt)
     } else if manifest.job == 0 {
         if follower.report.job.is_some_and(|job| adoption.is_left_over(roster, job)) && !adoption.is_gathering(roster) {
             return Some(left_over());

@@ -26,6 +26,7 @@ mod holdups;
 mod inputs;
 mod links;
 mod liveness;
+mod odd_out;
 mod quarantine;
 mod room;
 mod roster;
@@ -334,6 +335,10 @@ impl Coordinator {
         if let Some(command) = adoption::news_of_damage(roster).or_else(|| admission::discord(roster)) {
             self.is_proposing = true;
             return self.effects.push(Effect::Propose(command));
+        }
+        // The last node to come may show an earlier one to be odd. That is refused at its next heartbeat.
+        if odd_out::is_any_in_doubt(roster) {
+            return;
         }
         let has_job = roster.manifest().job != 0;
         let next = match adoption.forgotten_command(roster).or_else(|| adoption::forsaken_pipe(roster)) {

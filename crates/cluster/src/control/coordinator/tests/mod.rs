@@ -117,6 +117,7 @@ impl Leader {
             location,
             inputs: Vec::new(),
             out: Default::default(),
+            out_path: String::new(),
             manifest,
             view: View::default(),
             past: Past::OnDisk,
