@@ -17,7 +17,7 @@ use thresh_files::MarkedFolder;
 use super::decide::{self, Command, Decision, Inputs, decide};
 use super::discard::keeping;
 use super::results::Receipt;
-use super::{Cleanup, Found, Identity, Launcher, Placement, Record, Scope, Stage};
+use super::{Cleanup, Found, Identity, Launcher, Placement, Record, Scope, Stage, links_to};
 use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::resources::Resources;
@@ -88,14 +88,17 @@ impl<'a> Survey<'a> {
         // Its own OUT has the state of whichever sample went there last.
         let is_other_out = |out: &&Path| out.canonicalize().ok() != job.assembly.out.canonicalize().ok();
         let around_state = state.path().parent().filter(|_| state.path().ends_with(STATE) && !jobs.is_empty());
+        let paths = job.assembly.paths()?;
+        let gone = Vec::from_iter(paths.iter().filter(|path| inputs::is_gone(path)));
         let command = Command {
             identity,
             folder: StateDir::job_named_by(job),
             force: job.assembly.force,
             use_saved_pipes: job.cluster.use_saved_pipes,
             has_streams: !job.cluster.stream.is_empty(),
-            lacks_files: job.assembly.paths()?.iter().any(|path| inputs::is_gone(path)),
-            doubts_stamps: job.assembly.paths()?.iter().any(|path| thresh_reads::Stamp::may_hide_edit(path)),
+            lacks_files: !gone.is_empty(),
+            dead_links: links_to(gone),
+            doubts_stamps: paths.iter().any(|path| thresh_reads::Stamp::may_hide_edit(path)),
             receipts: Receipt::named_by(job),
             receipt_of_state: around_state.filter(is_other_out).and_then(Receipt::of),
         };
@@ -210,7 +213,8 @@ impl<'a> Survey<'a> {
         let fresh = identity.record(last.map_or(0, |it| it + 1), Some(nodes), inputs.clone());
         let first_results = Some(Vec::from_iter(self.command.receipts.iter().map(|it| it.id)));
         let slurm_job = crate::allocation::variable("SLURM_JOB_ID");
-        let fresh = Record { earlier_jobs: self.finished_jobs(), first_results, slurm_job, ..fresh };
+        let first_links = self.job.assembly.paths().ok().map(|paths| links_to(&paths));
+        let fresh = Record { earlier_jobs: self.finished_jobs(), first_results, first_links, slurm_job, ..fresh };
         let record = match resumed.map(|it| it.record.clone()) {
             Some(record) if self.command.folder.is_some() => Record { command: fresh.command, ..record },
             Some(record) if record.nodes.is_some() => record,

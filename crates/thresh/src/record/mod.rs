@@ -28,7 +28,9 @@ mod last_team;
 mod results;
 pub mod upgrade;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -81,6 +83,9 @@ pub struct Record {
     /// The ids of the results that its command was to replace or to evaluate when it began. Earlier releases did not note them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_results: Option<Vec<u64>>,
+    /// The [links](links_to) on the paths of its reads at that time. Earlier releases did not note them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_links: Option<BTreeSet<u64>>,
     /// The Slurm job that ran that command. By this the example script for Slurm knows that the saved reads are its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slurm_job: Option<String>,
@@ -162,11 +167,18 @@ pub struct Identity {
     pub evaluated: u64,
     pub assembles: bool,
     /// The absolute path of its OUT.
-    pub out: std::path::PathBuf,
+    pub out: PathBuf,
 }
 
 fn digest(value: &dyn std::fmt::Debug) -> u64 {
     xxh3_64(format!("{value:?}").as_bytes())
+}
+
+/// A digest of the place and the target of each of this user's links on these paths. The site's may differ between hosts.
+fn links_to<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> BTreeSet<u64> {
+    let is_own = |it: &&Path| it.symlink_metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
+    let places = BTreeSet::from_iter(paths.into_iter().flat_map(|it| it.ancestors()));
+    places.into_iter().filter(is_own).filter_map(|it| Some(digest(&(it, it.read_link().ok()?)))).collect()
 }
 
 /// A container may show every user as root.
@@ -194,7 +206,7 @@ impl Identity {
         Ok(Self { name: job.cluster.job_name.clone(), launcher, names, command, evaluated, assembles, out })
     }
 
-    fn evaluating(assemblies: &[std::path::PathBuf]) -> u64 {
+    fn evaluating(assemblies: &[PathBuf]) -> u64 {
         digest(&Vec::from_iter(assemblies.iter().map(|path| (path, thresh_reads::Stamp::of(path).ok()))))
     }
 
@@ -237,6 +249,7 @@ impl Identity {
             was_unread: false,
             copy: 0,
             first_results: None,
+            first_links: None,
             slurm_job: None,
         }
     }

@@ -167,3 +167,32 @@ fn a_host_may_collect_the_results_in_a_folder_of_its_own() {
         assert!(sandbox.path(own[0].split(' ').nth(1).unwrap()).join("contigs.fa").exists());
     }
 }
+
+/// `ln -sf` succeeds though the next sample's file is not there.
+#[test]
+fn an_interrupted_command_does_not_mean_its_saved_reads_once_their_link_points_elsewhere() {
+    for (link, reads, [first, next]) in [("staged.fq", "staged.fq", ["0.fq", "2.fq"]), ("now", "now/0.fq", [".", "s2"])]
+    {
+        let sandbox = sandbox();
+        let stage = |target| {
+            drop(fs::remove_file(sandbox.path(link)));
+            std::os::unix::fs::symlink(target, sandbox.path(link)).unwrap();
+        };
+        let command = format!("{ASSEMBLE} --serve -o out {reads}");
+        let run_and_kill = |more: &str| {
+            let running = sandbox.start(&format!("{command} {more}"));
+            until("it has published", || sandbox.status("-o out").is_some_and(|it| it["published"] == true));
+            drop(running);
+            until("the nodes to die", || sandbox.processes().is_empty());
+            sandbox.list("out").iter().for_each(|name| drop(fs::remove_file(sandbox.path("out").join(name))));
+        };
+        stage(first);
+        run_and_kill("");
+        fs::remove_file(sandbox.path("0.fq")).unwrap();
+        stage(next);
+        assert!(sandbox.fail(&command.replace("--serve", "")).contains("may be another sample's"));
+        run_and_kill("--use-saved-pipes");
+        stage(first);
+        run_and_kill("");
+    }
+}

@@ -14,6 +14,8 @@
 //! No new job begins for a command that needs the saved reads of the last. Those reads serve it only if they are known to be
 //! the ones that it means, or if the user vouches for them: see [`doubt`].
 
+use std::collections::BTreeSet;
+
 use thresh_cluster::{Declared, Source, SourceKind};
 
 use super::results::Receipt;
@@ -30,6 +32,8 @@ pub struct Command {
     pub has_streams: bool,
     /// Whether it names a file that is gone.
     pub lacks_files: bool,
+    /// The [links](super::links_to) on the paths of those.
+    pub dead_links: BTreeSet<u64>,
     /// Whether it names one that [may have been edited unseen](thresh_reads::Stamp::may_hide_edit). That counts as touched.
     pub doubts_stamps: bool,
     /// See [`Receipt::named_by`].
@@ -206,7 +210,7 @@ fn has_same_inputs(command: &Command, declared: &[Declared], job: &Found) -> boo
 /// Says why the job's saved reads may be another sample's than the command means, if it cannot compare them and they may.
 ///
 /// A command that was interrupted, even as it cleared its job away, means what it had begun with, unless a result of other
-/// reads has come since. Any other means the reads of the results that it names. If those do not say, it takes the user's word, or the result that the state folder lies in.
+/// reads has come since, or a link now points elsewhere. Any other means the reads of the results that it names. If those do not say, it takes the user's word, or the result that the state folder lies in.
 fn doubt(command: &Command, inputs: &Inputs, job: &Found) -> Option<String> {
     let (record, place) = (&job.record, job.path.display());
     // The job would end at once, without waiting to see whether a client brings another sample.
@@ -226,7 +230,9 @@ fn doubt(command: &Command, inputs: &Inputs, job: &Found) -> Option<String> {
 /// Says why the job's saved reads may not stand in for the input with this name, if they may not.
 pub fn doubt_of(command: &Command, job: &Found, name: &str) -> Option<String> {
     let (identity, record, place) = (&command.identity, &job.record, job.path.display());
-    let is_same_command = (record.command, record.evaluated) == (Some(identity.command), identity.evaluated);
+    let is_relinked = record.first_links.as_ref().is_some_and(|first| !command.dead_links.is_subset(first));
+    let is_same_command =
+        (record.command, record.evaluated) == (Some(identity.command), identity.evaluated) && !is_relinked;
     let is_later = |receipt: &Receipt| record.first_results.as_ref().is_some_and(|ids| !ids.contains(&receipt.id));
     let is_any_later = command.receipts.iter().any(is_later);
     let is_vouched_for = command.use_saved_pipes || command.folder.is_some() || identity.name.is_some();

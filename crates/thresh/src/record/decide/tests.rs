@@ -82,6 +82,7 @@ impl Case {
             use_saved_pipes,
             has_streams,
             lacks_files,
+            dead_links: BTreeSet::new(),
             doubts_stamps,
             receipts,
             receipt_of_state,
