@@ -53,6 +53,17 @@ impl Step {
     }
 }
 
+/// Whether Slurm has started this very process as the task, and it has run no other. A shell may give its process to its last
+/// command, but the page faults of the children that it has waited for then stay on its account.
+pub fn is_only_command_of_task() -> bool {
+    // SAFETY: zeros are a valid `rusage`, and the call only fills that in.
+    let has_had_no_child = unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_CHILDREN, &mut usage) == 0 && usage.ru_minflt == 0
+    };
+    has_had_no_child && variable("SLURM_TASK_PID") == Some(std::process::id())
+}
+
 /// Under `srun --pty`, only task 0 gets the terminal, so no other task runs what is typed there.
 ///
 /// An interactive shell gives each command a process group of its own, whereas a script that all tasks run does not. A step

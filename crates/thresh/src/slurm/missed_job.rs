@@ -10,7 +10,7 @@ use thresh_files::out;
 use super::peer_list::PeerList;
 use crate::args::Job;
 use crate::output;
-use crate::slurm_step::Step;
+use crate::slurm_step::{Step, is_only_command_of_task};
 
 const LATE_TASKS: &str = "late_tasks";
 
@@ -27,21 +27,25 @@ pub struct MissedJob<'a> {
     step: &'a Step,
     /// The id of the result that OUT held when the command began, unless that could not be read.
     first_result: Option<Option<u64>>,
+    /// Whether its step can have had no other job.
+    pub is_only_command: bool,
 }
 
 impl<'a> MissedJob<'a> {
     pub fn new(job: &'a Job, step: &'a Step) -> Self {
-        Self { job, step, first_result: out::held(&job.assembly.out).ok() }
+        Self { job, step, first_result: out::held(&job.assembly.out).ok(), is_only_command: is_only_command_of_task() }
     }
 
     /// Whether this step's job has begun without this task, is over, and has left what `thresh check` accepts for this command.
     /// A job that has published since the command began is the one that it would have joined, so its reads need no name.
+    /// Nor do they if the task runs nothing else.
     pub fn has_succeeded(&self) -> bool {
-        let Self { job, step, first_result } = *self;
+        let Self { job, step, first_result, is_only_command } = *self;
         let Ok(Some((id, request))) = out::held_request(&job.assembly.out) else { return false };
         request["step"] == step.name()
             && request[LATE_TASKS].as_array().is_some_and(|late| late.contains(&json!(step.task)))
             && !out::is_serving(&job.assembly.out, id)
-            && output::check_vouched_result(job, first_result.is_some_and(|first| first != Some(id))).is_ok()
+            && output::check_vouched_result(job, is_only_command || first_result.is_some_and(|first| first != Some(id)))
+                .is_ok()
     }
 }

@@ -40,8 +40,9 @@ use crate::{allocation, end, inputs, machine, output};
 /// Runs this task's node until the job ends.
 pub fn run(job: &'static Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let missed = MissedJob::new(job, step);
-    // Under `--force` it would wait for tasks that have ended. But a stream may be about to bring them other reads.
-    let is_done = job.assembly.force && job.cluster.stream.is_empty() && missed.has_succeeded();
+    // Under `--force` it would wait for tasks that have ended. But a stream may be about to bring their next command other reads.
+    let is_done =
+        job.assembly.force && (job.cluster.stream.is_empty() || missed.is_only_command) && missed.has_succeeded();
     match (!is_done).then(|| take_part(job, step, &missed, hook)) {
         Some(result) if result.is_ok() || !missed.has_succeeded() => result,
         _ => end::into_result(job, success_in(&job.assembly.out)),

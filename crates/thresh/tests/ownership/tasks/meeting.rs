@@ -40,6 +40,28 @@ fn a_task_that_starts_after_its_job_has_ended_succeeds_with_it() {
 }
 
 #[test]
+fn so_does_one_of_a_stream_without_a_name_unless_it_has_run_another_command() {
+    for force in ["", "--force"] {
+        let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --pause-limit 10 {force} --stream s -o out"));
+        let mut tasks = sandbox.tasks(0, &[1, 2, 3], &command);
+        let first = start(&sandbox, &mut tasks[..2]);
+        sandbox.wait_for_members("-o out", 2);
+        sandbox.run("submit -o out --stream s 0.fq");
+        assert_eq!(codes(first), [0; 2]);
+        let run_late = |script: &str| {
+            let (mut shell, task) = (Command::new("sh"), &tasks[2]);
+            shell.args(["-c", &format!("export SLURM_TASK_PID=$$; {script}"), "sh"]).arg(task.get_program());
+            shell.args(task.get_args()).envs(task.get_envs().filter_map(|(name, value)| Some((name, value?))));
+            codes(vec![sandbox.spawn(shell.current_dir(sandbox.path("")))])[0]
+        };
+        if force.is_empty() {
+            assert_eq!([r#"env true; exec "$@""#, r#""$@"; exit $?"#].map(run_late), [1, 1]);
+        }
+        assert_eq!(run_late(r#"exec "$@""#), 0);
+    }
+}
+
+#[test]
 fn a_task_that_joins_as_the_others_leave_succeeds_with_them() {
     joins_as_the_others_leave("--job-name s");
 }
