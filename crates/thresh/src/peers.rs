@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{TcpListener, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::record::{
 };
 use crate::resources::Resources;
 use crate::sick_disk::SickDisk;
-use crate::state::{PEERS, StateDir, unless_hung};
+use crate::state::{PEERS, SECRET, StateDir, unless_hung};
 use crate::{input_size, inputs, machine, setup};
 
 /// Runs the node until the job ends.
@@ -35,8 +35,8 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
     let claims = Claims::on_out(job, &Launcher::Peers, Scope::Node(node_id), || existing_state(job))?;
-    // Without a folder, only the command can say what the secret is.
-    if let Some(secret_file) = job.cluster.secret_file.as_deref().filter(|_| peers.len() > 1)
+    if peers.len() > 1
+        && let Some(secret_file) = &known_secret(job)
         && let Some(disk) = SickDisk::find(&StateDir::path_of(job), Duration::from_secs(job.cluster.pause_limit))
     {
         return run_without_folder(job, (peers, node_id), secret_file, claims, disk, hook);
@@ -72,6 +72,13 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
         state.remove_if_unused();
     }
     end.into_result(job)
+}
+
+/// The file of the job's secret, if nothing has to be written in the state folder to get that.
+fn known_secret(job: &Job) -> Option<PathBuf> {
+    let in_state =
+        || Some(StateDir::path_of(job).join(SECRET)).filter(|it| unless_hung(job, || Secret::load(it).is_ok()));
+    job.cluster.secret_file.clone().or_else(in_state)
 }
 
 fn compare_pipes(pipes: &mut Pipes, config: &Config, listener: &TcpListener, secret_file: &Path) -> Result<()> {

@@ -173,3 +173,23 @@ fn an_edit_of_an_evaluated_assembly_is_seen_without_a_time_of_change() {
     file.set_modified(time).unwrap();
     assert_eq!(run("check"), 1);
 }
+
+#[test]
+fn a_peer_whose_disk_is_full_joins_by_the_secret_that_is_on_it() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(2);
+    let (job, peers) = ("assemble -k 21 --min-count 1 --unitigs -t 1", crate::common::peer_addresses(3).join(","));
+    sandbox.run(&format!("{job} -o expected 0.fq 1.fq"));
+    sandbox.run_with_own_mounts(&format!(
+        "mkdir state0 state1 state2 && mount -t tmpfs -o size=1m none state2 && touch mounted || exit
+         for n in 0 1 2; do (umask 077; printf %064d 7 > state$n/secret); done
+         cat /dev/zero > state2/filler
+         peer() {{ thresh {job} --peers {peers} --rank $1 --host h$1 --job-name s --pause-limit 20 --state-dir state$1 -o out $2; }}
+         peer 0 0.fq & peer 1 0.fq & peer 2 1.fq && touch succeeded; wait"
+    ));
+    if !sandbox.path("mounted").exists() {
+        return crate::common::skip_for_want_of("mount namespaces");
+    }
+    assert!(sandbox.path("succeeded").exists());
+    sandbox.assert_same("out", "expected", "beside a full disk");
+}
