@@ -4,7 +4,7 @@
 //!
 //! | OUT is stored | A backup is kept | If it fails or hangs | After a success |
 //! |---|---|---|---|
-//! | On one of the job's hosts | Always | The node's disk counts as faulty | It stays, unless the files can be read again and are not to be kept |
+//! | On one of the job's hosts | Always, and in `/var/tmp` [if that will do](state_place::for_backups) | The node's disk counts as faulty | It stays, unless the files can be read again and are not to be kept |
 //! | Elsewhere, as far as can be seen | If the job has a stream | The node warns, and goes on. So it does beyond half of the free room | It goes |
 
 use std::time::Duration;
@@ -50,7 +50,7 @@ impl Backups {
         let (cleanup, placement) = (Cleanup { earlier: None, ..attempt.cleanup() }, attempt.placement.clone());
         let (limit, in_out) = ((!is_needed).then(|| patience.clone()), disk.folder.saved_job()?);
         let begin = move || {
-            let state = state_place::for_backups(&shared)?;
+            let state = state_place::for_backups(&shared, is_needed)?;
             let folder_lock = state.lock(state.path(), Access::Shared)?;
             let locks = (state.lock_task(id, node, TIME_TO_DIE)?, folder_lock);
             cleanup.give_up_all_in(&state);

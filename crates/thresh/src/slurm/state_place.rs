@@ -17,6 +17,9 @@ use crate::record::{Cleanup, Found, Identity, Launcher, Scope, Stage};
 use crate::slurm_step::Step;
 use crate::state::{StateDir, unless_hung};
 
+/// The system's folder for temporary files that are meant to outlast a restart.
+const LASTING: &str = "/var/tmp";
+
 /// How long a task waits for scratch space that it can do without. The rest of the pause limit is left for going on.
 pub fn patience_with_scratch(job: &Job) -> Patience {
     Patience::of_seconds((job.cluster.pause_limit / 4).clamp(2, 30))
@@ -100,9 +103,19 @@ fn scratch_path(shared: &Path) -> PathBuf {
     scratch_root().join(format!("thresh-{}-{:016x}", rustix::process::getuid().as_raw(), digest_of(shared)))
 }
 
-/// Makes the folder in the scratch space for the backups of what this host saves in `OUT/state`.
-pub fn for_backups(shared: &StateDir) -> Result<StateDir> {
-    private_folder(&scratch_path(shared.path()).with_extension("backup"))
+/// Makes the folder for the backups of what this host saves in `OUT/state`, or finds the one that it has.
+///
+/// They are in the scratch space. But one that `is_needed` must outlast the allocation, which the loss of OUT's host ends. So it
+/// goes to [`LASTING`] if that has as much room, unless a `TMPDIR` says where such files belong.
+pub fn for_backups(shared: &StateDir, is_needed: bool) -> Result<StateDir> {
+    let (root, in_scratch) = (scratch_root(), scratch_path(shared.path()).with_extension("backup"));
+    let lasting = Path::new(LASTING).join(in_scratch.file_name().expect("it has just been given one"));
+    let room = |path: &Path| rustix::fs::statvfs(path).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize));
+    let is_by_default = root == Path::new("/tmp") || std::env::var_os("SLURM_TMPDIR").is_some();
+    // One disk shows a little less room from one look to the next.
+    let is_better = || is_needed && is_by_default && room(LASTING.as_ref()) >= room(&root) / 10 * 9;
+    let lasts = !in_scratch.exists() && (lasting.exists() || is_better());
+    lasts.then(|| private_folder(&lasting).ok()).flatten().map_or_else(|| private_folder(&in_scratch), Ok)
 }
 
 fn private_folder(path: &Path) -> Result<StateDir> {

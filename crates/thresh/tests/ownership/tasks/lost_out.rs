@@ -1,10 +1,11 @@
 //! One disk may hold all of OUT, and may be that of one of the job's hosts.
 
 use std::fs;
+use std::process::Command;
 
 use super::{OPTIONS, STREAMS, sandbox};
 use crate::common::layout::has_batches;
-use crate::common::{Running, Sandbox, codes};
+use crate::common::{Running, Sandbox, codes, skip_for_want_of};
 
 /// Any host but the `server` sees all folders through NFS.
 fn start(sandbox: &Sandbox, (step, hosts): (usize, [usize; 3]), server: usize, args: &str) -> Vec<Running> {
@@ -23,7 +24,7 @@ fn backups(sandbox: &Sandbox, host: usize) -> Option<String> {
 fn resume(sandbox: &Sandbox, hosts: [usize; 3], args: &str) -> Vec<Running> {
     let folders = sandbox.node_folders(&backups(sandbox, hosts[0]).expect("there is no backup"));
     let job = folders.iter().find(|it| has_batches(it)).unwrap().parent().unwrap().display().to_string();
-    let start = |(mut task, host): (std::process::Command, _)| {
+    let start = |(mut task, host): (Command, _)| {
         sandbox.spawn(task.args(["--state-dir", &job.replace(&format!("host-{}", hosts[0]), &format!("host-{host}"))]))
     };
     sandbox.tasks(9, &hosts, &format!("assemble {OPTIONS} {args}")).into_iter().zip(hosts).map(start).collect()
@@ -150,4 +151,44 @@ fn a_host_that_has_run_two_nodes_in_turn_has_one_backup() {
     close_early(&sandbox, (1, [2, 3, 4]), || ());
     fs::remove_dir_all(sandbox.path("out")).unwrap();
     assert_keeps_early(&sandbox, resume(&sandbox, [1, 2, 3], STREAMS));
+}
+
+#[test]
+fn acknowledged_reads_outlast_the_host_that_stores_out_and_the_scratch_space_of_their_allocation() {
+    let has_mounts = Command::new("unshare").args(["-rm", "mount", "--bind", "/var/tmp", "/var/tmp"]).status();
+    if !has_mounts.is_ok_and(|it| it.success()) {
+        return skip_for_want_of("mount namespaces");
+    }
+    let sandbox = sandbox();
+    let start = |step, hosts: [usize; 3], args: &str| {
+        let start = |(task, host): (Command, usize)| {
+            let [lasting, scratch] = ["lasting", "scratch"].map(|it| sandbox.path(&format!("{it}/{host}")));
+            [&lasting, &scratch].iter().for_each(|it| fs::create_dir_all(it).unwrap());
+            let (mut host_of, kind) = (Command::new("unshare"), if host == 1 { "ext4" } else { "nfs4" });
+            let script = format!(
+                r#"mount --bind "$0" /var/tmp && sed 's/ - / - {kind} /' /proc/self/mountinfo > $0.mounts && MOUNTS=$0.mounts exec "$@""#
+            );
+            host_of.args(["-rm", "sh", "-c", &script]).arg(lasting);
+            host_of.arg(task.get_program()).args(task.get_args()).current_dir(sandbox.path(""));
+            host_of.envs(task.get_envs().filter_map(|(name, value)| Some((name, value?)))).env("SLURM_TMPDIR", scratch);
+            sandbox.spawn(sandbox.watch_syncs(&mut host_of))
+        };
+        let tasks = sandbox.tasks(step, &hosts, &format!("assemble {OPTIONS} {STREAMS} {args}"));
+        let running = Vec::from_iter(tasks.into_iter().zip(hosts).map(start));
+        sandbox.wait_for_members("-o out", 3);
+        running
+    };
+    let first = start(0, [1, 2, 3], "");
+    sandbox.run("submit -o out --stream early 0.fq");
+    drop(first);
+    ["out", "scratch", "lasting/1"].iter().for_each(|it| fs::remove_dir_all(sandbox.path(it)).unwrap());
+
+    drop(start(1, [2, 3, 4], ""));
+    let logs = sandbox.logs();
+    let named = logs.split_whitespace().find(|it| it.starts_with("/var/tmp/")).expect("no backup is named");
+    let job = named.split("/node-").next().unwrap().trim_end_matches([',', ';']);
+    let tasks = start(2, [2, 3, 4], &format!("--use-saved-pipes --state-dir {job}"));
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(tasks), [0; 3]);
+    sandbox.assert_same("out", "expected", "from the backups");
 }
