@@ -77,6 +77,12 @@ pub fn ensure_may_follow(path: &Path) -> io::Result<()> {
     walk(path, Aim::Reading).map(drop)
 }
 
+/// Closes the results as if this process had opened the file at this path, if there is one. Another has, and feeds this.
+pub fn heed_indirect_input(path: &Path) {
+    let audience = walk(path, Aim::Reading).map_or(Audience::User, |(_, _, audience)| audience);
+    path.metadata().into_iter().for_each(|found| audience.impose(&found, path));
+}
+
 /// The system opens the path, and the file counts only if it is the one that the walk has reached.
 #[expect(clippy::disallowed_methods, reason = "this is the guard")]
 fn open(path: &Path, flags: OFlags) -> io::Result<File> {
@@ -164,6 +170,13 @@ fn walk_and_look(
             // A link in /proc leads to what a process has open, and that need have no name. Only the system can follow it.
             foreign.iter().rev().try_for_each(|link| link.refuse_unless(false))?;
             reached = place.open_name(OFlags::empty())?;
+            if link.target.is_absolute()
+                && !link.target.starts_with("/proc")
+                && aim == Aim::Reading
+                && reached.metadata()?.is_file()
+            {
+                audience = audience.min(walk(&link.target, aim).map_or(Audience::All, |(_, _, audience)| audience));
+            }
         }
         let right = if names.is_empty() { Right::Read } else { Right::Enter };
         look(right, &reached)?;

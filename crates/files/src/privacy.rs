@@ -2,6 +2,7 @@
 //!
 //! A rename leaves no trace of who has made it, and a container hides who has made a link. To refuse such inputs would refuse
 //! sound commands too. So they are read, and all results that this process writes from then on are as closed as they are.
+//! A job passes that [`Audience`] on to its other processes.
 
 use std::collections::BTreeMap;
 use std::fs::Metadata;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use rustix::process::geteuid;
+use serde::{Deserialize, Serialize};
 
 use crate::folder::{Inode, OTHERS_WRITE, READABLE, ROOT, inode_of};
 use crate::rights::{Right, is_unmapped_user};
@@ -19,17 +21,40 @@ const STICKY: u32 = 0o1000;
 /// The inputs so far whose results not all may read.
 static INPUTS: Mutex<BTreeMap<Inode, (Audience, PathBuf)>> = Mutex::new(BTreeMap::new());
 
+/// What the inputs of the job's other processes allow.
+static OF_JOB: Mutex<Audience> = Mutex::new(Audience::All);
+
 /// Who may read results, if the umask agrees.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Audience {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Audience {
+    /// Only this user.
     User = 0o700,
+    /// Their group too.
     Group = 0o770,
+    /// Everybody.
+    #[default]
     All = 0o777,
 }
 
 impl Audience {
+    /// That which the inputs of this process allow so far.
+    pub fn of_inputs() -> Self {
+        narrowest().map_or(Self::All, |(audience, _)| audience)
+    }
+
+    /// Lets no others read the results, because of what another process has read.
+    pub fn adopt(self) {
+        let of_job = &mut *OF_JOB.lock();
+        *of_job = self.min(*of_job);
+    }
+
+    /// That which they and the adopted ones allow.
+    pub fn of_results() -> Self {
+        Self::of_inputs().min(*OF_JOB.lock())
+    }
+
     /// Those who have this right to a file or a folder.
-    pub fn with(right: Right, found: &Metadata) -> Self {
+    pub(crate) fn with(right: Right, found: &Metadata) -> Self {
         match [found.mode(), found.mode() >> 3].map(|bits| bits & right as u32 != 0) {
             [true, _] => Self::All,
             [_, true] => Self::Group,
@@ -38,7 +63,7 @@ impl Audience {
     }
 
     /// Lets no others read the results, because of this input.
-    pub fn impose(self, input: &Metadata, path: &Path) {
+    pub(crate) fn impose(self, input: &Metadata, path: &Path) {
         if self < Self::All && input.is_file() {
             INPUTS.lock().insert(inode_of(input), (self, path.to_owned()));
         }
@@ -61,12 +86,14 @@ pub(crate) fn lets_others_rename(folder: &Metadata) -> bool {
 }
 
 pub(crate) fn mode_of_results() -> u32 {
-    READABLE & narrowest().map_or(Audience::All, |(audience, _)| audience) as u32
+    READABLE & Audience::of_results() as u32
 }
 
 /// Says why the results in `out` are closed, if they are.
 pub(crate) fn explain(out: &Path) {
-    if let Some((audience, input)) = narrowest() {
+    let audience = Audience::of_results();
+    if audience < Audience::All {
+        let input = narrowest().filter(|it| it.0 == audience).map_or("the name of an input".into(), |it| it.1);
         let readers = if audience == Audience::User { "you" } else { "you and their group" };
         tracing::info!(
             "only {readers} can read the results, since another user may have chosen what {} leads to, and cannot read \

@@ -3,7 +3,7 @@
 //! Writers are found in `/proc`, so they must be this user's, on this host, and still running when reading begins. One that
 //! has more to write than a pipe holds is. Linux tells how a process has ended until its parent has asked, and from 6.15 on also later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -44,9 +44,8 @@ impl Writers {
 
     fn at_present(pipe: &File) -> Self {
         let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self(Vec::new()) };
-        let pids = entries("/proc".as_ref()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        let parents =
-            BTreeMap::from_iter(pids.filter(|&pid| writes_to(pid, &target)).map(|pid| (pid, field(pid, PARENT))));
+        let parents = BTreeMap::from_iter(writers_of(&target).map(|pid| (pid, field(pid, PARENT))));
+        heed_inputs_of(parents.keys().copied().collect());
         let topmost = parents.iter().filter(|(_, parent)| parent.is_none_or(|it| !parents.contains_key(&it)));
         Self(topmost.filter_map(|(&pid, _)| Writer::watch(pid)).collect())
     }
@@ -103,6 +102,33 @@ fn await_readable(descriptor: impl AsFd, limit: Option<&Timespec>) {
 
 fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten()
+}
+
+/// Takes the files that these processes name or read for inputs of this one, and those of all before them in their pipeline.
+fn heed_inputs_of(mut pids: Vec<i32>) {
+    let mut seen = BTreeSet::from([std::process::id() as i32]);
+    while let Some(pid) = pids.pop() {
+        if !seen.insert(pid) {
+            continue;
+        }
+        let folder = fs::read_link(format!("/proc/{pid}/cwd")).unwrap_or_default();
+        let words = thresh_files::read_text(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        words.split('\0').skip(1).for_each(|word| thresh_files::heed_indirect_input(&folder.join(word)));
+        let is_only_read = |link: &fs::DirEntry| link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR == 0);
+        let links = entries(format!("/proc/{pid}/fd").as_ref()).filter(is_only_read);
+        for target in links.filter_map(|link| fs::read_link(link.path()).ok()) {
+            if target.is_absolute() {
+                thresh_files::heed_indirect_input(&target);
+            } else if target.to_string_lossy().starts_with("pipe:") {
+                pids.extend(writers_of(&target));
+            }
+        }
+    }
+}
+
+fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {
+    let pids = entries("/proc".as_ref()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.filter(move |&pid| writes_to(pid, pipe))
 }
 
 /// The links are not followed, since another file of the process may be on a filesystem that hangs. Each has the mode in which it is open.

@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::{Client, Config, Node, Outcome, Success};
-use thresh_files::{Access, FirstNames};
+use thresh_files::{Access, Audience, FirstNames};
 use thresh_transport::{Endpoint, PortReservation, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -56,6 +56,7 @@ struct Launch {
     launcher: u32,
     placement: Placement,
     names: FirstNames,
+    audience: Audience,
 }
 
 #[derive(clap::Args)]
@@ -146,8 +147,15 @@ fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<
     attempt.begin(state, 0)?;
     let (cleanup, pipes, placement) = (attempt.cleanup(), attempt.pipes, attempt.placement);
     let threads = resources.threads_of_nodes(config.threads);
-    let launch =
-        Launch { config, threads, secret_file, launcher: std::process::id(), placement, names: FirstNames::seen() };
+    let launch = Launch {
+        config,
+        threads,
+        secret_file,
+        launcher: std::process::id(),
+        placement,
+        names: FirstNames::seen(),
+        audience: Audience::of_inputs(),
+    };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
     let _listing_lock = state.write_peers(&launch.config, &peers, 0)?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
@@ -166,9 +174,10 @@ fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<
 /// Runs one of the nodes that [`run`] has started.
 pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    let Launch { mut config, threads, secret_file, launcher, placement, names } =
+    let Launch { mut config, threads, secret_file, launcher, placement, names, audience } =
         read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
     names.adopt();
+    audience.adopt();
     (config.node, config.threads) = (args.rank, threads[args.rank]);
     config.is_first_process &= !args.restarted;
     if threads.len() > 1 {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
+use thresh_files::Audience;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
@@ -277,9 +278,10 @@ impl Leader {
     }
 
     /// Ends a stream. It is acknowledged once that is in the manifests on enough disks.
-    pub async fn close(&self, id: SourceId, checksum: SourceChecksum) -> Response {
+    pub async fn close(&self, id: SourceId, checksum: SourceChecksum, audience: Audience) -> Response {
         self.tell(Event::ClientSeen);
-        let verdict = self.settle(Some(Command::Close(id, checksum)), |it| it.verdict_on_closing(id, checksum)).await;
+        let verdict =
+            self.settle(Some(Command::Close(id, checksum, audience)), |it| it.verdict_on_closing(id, checksum)).await;
         verdict.unwrap_or_else(|| Response::Later("the end of the stream is not yet saved on two nodes".to_owned()))
     }
 

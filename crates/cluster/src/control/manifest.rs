@@ -115,8 +115,10 @@ impl ManifestFile {
     /// Takes in what the leader says. Closings that the leader has yet to learn of are kept.
     pub fn merge(&self, mut heard: JobManifest) {
         self.latest.send_modify(|latest| {
-            let known = latest.iter().filter(|known| known.job == heard.job).flat_map(JobManifest::closings);
-            Vec::from_iter(known).into_iter().for_each(|(source, checksum)| heard.close(source, checksum));
+            if let Some(known) = latest.as_ref().filter(|known| known.job == heard.job) {
+                heard.close_like(known);
+            }
+            heard.arguments.audience.adopt();
             heard.is_blank &= latest.as_ref().is_none_or(|known| known.job != heard.job || known.is_blank);
             *latest = Some(heard);
         });

@@ -376,7 +376,7 @@ impl Node {
             Request::Status => self.leader.status(),
             Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
             Request::Stop => self.leader.stop().await,
-            Request::Close { source, checksum } => self.leader.close(source, checksum).await,
+            Request::Close { source, checksum, audience } => self.leader.close(source, checksum, audience).await,
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
             Request::Bind { epoch, source, bindings } => {
                 self.in_epoch(epoch, source, &caller, |it, stream| async move { it.bind(&stream, bindings).await })

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use thresh_files::Audience;
 use thresh_reads::{Reading, Stamp};
 use thresh_report::Fault;
 
@@ -80,6 +81,9 @@ pub(crate) struct Arguments {
     /// How clients make batches of the job's streams. By other rules, the same reads might not match those that are bound.
     #[serde(default = "first_reading")]
     pub reading: Reading,
+    /// Who may read the results, by the files that the job began with and the streams that have been closed.
+    #[serde(default)]
+    pub audience: Audience,
 }
 
 /// The manifests of the first release have no such field.
@@ -241,7 +245,7 @@ pub(crate) enum Command {
     /// Makes this the group's job, unless it has one.
     Adopt(JobManifest),
     /// Ends a stream, unless it has been ended. For an [awaited pipe](Arguments::awaited_pipes), it says what that has brought.
-    Close(SourceId, SourceChecksum),
+    Close(SourceId, SourceChecksum, Audience),
     /// Sets [`Arguments::mending`].
     SetMending(Mending),
     /// Starts an epoch.
@@ -292,7 +296,10 @@ impl JobState {
         let manifest = &mut self.manifest;
         match command {
             Command::Adopt(adopted) if manifest.job == 0 => *manifest = adopted,
-            Command::Close(source, checksum) => self.close(source, checksum),
+            Command::Close(source, checksum, audience) => {
+                manifest.restrict_to(audience);
+                self.close(source, checksum);
+            }
             Command::ChangeView(change) if change.view.epoch > manifest.view.epoch => {
                 self.team = ViewChange::clone(&change);
                 let arguments = Arc::make_mut(&mut manifest.arguments);
@@ -376,6 +383,18 @@ impl JobManifest {
         }
     }
 
+    /// Takes in the closings of another copy.
+    pub fn close_like(&mut self, other: &Self) {
+        other.closings().for_each(|(source, checksum)| self.close(source, checksum));
+        self.restrict_to(other.arguments.audience);
+    }
+
+    pub fn restrict_to(&mut self, audience: Audience) {
+        if audience < self.arguments.audience {
+            Arc::make_mut(&mut self.arguments).audience = audience;
+        }
+    }
+
     /// The streams that have been closed, each with what it was closed with.
     pub fn closings(&self) -> impl Iterator<Item = (SourceId, SourceChecksum)> {
         self.sources.iter().filter_map(|source| Some((source.id, source.closed?)))
@@ -383,8 +402,17 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        let Arguments { naming_nodes: _, namers: _, reading: _, outs, processes, mending, touched, awaited_pipes } =
-            &*self.arguments;
+        let Arguments {
+            naming_nodes: _,
+            namers: _,
+            reading: _,
+            audience: _,
+            outs,
+            processes,
+            mending,
+            touched,
+            awaited_pipes,
+        } = &*self.arguments;
         let closings = Vec::from_iter(self.closings());
         hash_of(&(self.job, digest_of_ids(&self.sources), closings, outs, processes, mending, touched, awaited_pipes))
     }

@@ -50,6 +50,8 @@ pub(crate) struct Hello {
     pub out: Out,
     /// The absolute path of that, if each node names its own inputs.
     pub out_path: String,
+    /// That which the inputs of its command allow.
+    pub audience: thresh_files::Audience,
     /// See [`crate::Config::unconfirmed_streams`].
     pub unconfirmed_streams: Vec<String>,
     /// See [`crate::Config::has_lost_record`].

@@ -88,7 +88,7 @@ pub(crate) enum Request {
     /// To the leader, from a client that has more reads to come, and may be waiting for an acknowledgement.
     StillSubmitting,
     /// To the leader: a stream has no more batches.
-    Close { source: SourceId, checksum: SourceChecksum },
+    Close { source: SourceId, checksum: SourceChecksum, audience: thresh_files::Audience },
     /// To the leader: end the job.
     Stop,
     /// To a member of that epoch: save this batch on two nodes.
@@ -133,6 +133,11 @@ pub(crate) enum SpareRequest {
 }
 
 impl Request {
+    /// The closing of a stream that this process has read.
+    pub fn closing(source: SourceId, checksum: SourceChecksum) -> Self {
+        Self::Close { source, checksum, audience: thresh_files::Audience::of_inputs() }
+    }
+
     /// A ping that fills a packet each way, even a jumbo frame. A link with a wrong MTU loses only such packets.
     pub const LARGE_PING: Self = Self::Echo(Bytes::from_static(&[0; 10_000]));
 

@@ -68,7 +68,7 @@ impl Adoption {
             let is_awaited = |id: &_, _: &mut _| manifest.arguments.awaited_pipes.contains_key(id);
             Arc::make_mut(&mut known.arguments).awaited_pipes.retain(is_awaited);
         }
-        manifest.closings().for_each(|(source, checksum)| known.close(source, checksum));
+        known.close_like(&manifest);
         if manifest.job == roster.manifest().job || roster.manifest().job == 0 {
             self.contradiction = self.contradiction.take().or_else(|| contradiction(&manifest, &known));
         }
@@ -88,7 +88,10 @@ impl Adoption {
             .filter(|it| it.manifest_job == Some(known.job))
             .filter_map(|it| it.hello.stop)
             .max();
-        let closing = known.closings().find(is_open).map(|(source, checksum)| Command::Close(source, checksum));
+        let closing = known
+            .closings()
+            .find(is_open)
+            .map(|(source, checksum)| Command::Close(source, checksum, known.arguments.audience));
         closing.or(stop.filter(|_| stop > roster.state.stop).map(Command::Stop))
     }
 
@@ -397,7 +400,7 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
 pub(super) fn forsaken_pipe(roster: &Roster) -> Option<Command> {
     let is_gone = |node| !roster.followers.contains_key(node) && !succession::unaccounted_for(roster).contains(node);
     let (&id, _) = roster.manifest().arguments.awaited_pipes.iter().find(|(_, reader)| is_gone(reader))?;
-    Some(Command::Close(id, roster.manifest().source(id)?.closed?))
+    Some(Command::Close(id, roster.manifest().source(id)?.closed?, roster.manifest().arguments.audience))
 }
 
 /// The manifest with the inputs that the new commands have yet to compare with their saved reads.
@@ -492,7 +495,8 @@ fn job_of_commands(
         inputs.extend(of_absent.iter().map(|(&node, all)| (node, all)));
         let inputs =
             inputs.into_iter().map(|(node, all)| (node, all.iter().map(|it| roster.inputs.as_first_named(it))));
-        let new = JobManifest::new(job, inputs);
+        let mut new = JobManifest::new(job, inputs);
+        present().for_each(|(_, it)| new.restrict_to(it.hello.audience));
         // Its first team would have to wait for the same nodes, and one of those may bring the job that has published.
         if spec.serve {
             succession::await_absent(roster, &new)?;

@@ -62,3 +62,34 @@ fn results_are_as_closed_as_reads_behind_a_link_whose_maker_is_not_known() {
         }
     });
 }
+
+#[test]
+fn so_do_those_that_come_by_a_pipe_a_client_or_another_host() {
+    for (mode, rights) in [(PROJECT, 0), (STICKY, 0o044)] {
+        beside_a_neighbour(mode, |sandbox| {
+            // A writer is seen only while the pipe is full.
+            write(sandbox, "out/private.fq", &sandbox.read("0.fq").repeat(200), USER, 0o600);
+            let (job, peers) = (ASSEMBLE.replace("--nodes 3", ""), peer_addresses(2).join(","));
+            let peer = format!("thresh {job} --peers {peers} --job-name s --secret-file home/secret --rank");
+            let scripts = [
+                format!("cat out/private.fq | thresh {ASSEMBLE} -o $OUT -"),
+                format!("cd out; cat < private.fq | cat | cat | thresh {ASSEMBLE} -o ../$OUT -"),
+                format!("thresh {ASSEMBLE} -o $OUT <(cat 0.fq out/private.fq)"),
+                format!("thresh {ASSEMBLE} -o $OUT - < out/private.fq"),
+                format!(
+                    "thresh {ASSEMBLE} -o $OUT --stream s & thresh submit -o $OUT --stream s out/private.fq; wait $!"
+                ),
+                format!("{peer} 0 -o $OUT & {peer} 1 -o second out/private.fq; wait $! && rm home/secret"),
+            ];
+            for (number, script) in scripts.iter().enumerate() {
+                let (mut shell, out) = (std::process::Command::new("bash"), format!("out/{number}"));
+                shell
+                    .args(["-c", &format!("thresh() {{ \"$0\" \"$@\"; }}; {script}")])
+                    .arg(sandbox.command("").get_program());
+                shell.env("OUT", &out).uid(USER).gid(GROUP).current_dir(sandbox.path(""));
+                assert_eq!(crate::common::codes(vec![sandbox.spawn(&mut shell)]), [0], "{script}");
+                assert_eq!(rights_of_others(sandbox, &out), rights, "{script} in {mode:o}");
+            }
+        });
+    }
+}

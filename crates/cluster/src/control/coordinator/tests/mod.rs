@@ -118,6 +118,7 @@ impl Leader {
             inputs: Vec::new(),
             out: Default::default(),
             out_path: String::new(),
+            audience: Default::default(),
             manifest,
             view: View::default(),
             past: Past::OnDisk,
