@@ -77,6 +77,11 @@ pub fn ensure_may_follow(path: &Path) -> io::Result<()> {
     walk(path, Aim::Reading).map(drop)
 }
 
+/// Whether the path has a link that may be the site's, but may also be a colleague's.
+pub fn has_unknown_link(path: &Path) -> io::Result<bool> {
+    walk(path, Aim::Writing).map(|(place, ..)| place.is_behind_unknown_link)
+}
+
 /// Closes the results as if this process had opened the file at this path, if there is one. Another has, and feeds this.
 pub fn heed_indirect_input(path: &Path) {
     let audience = walk(path, Aim::Reading).map_or(Audience::User, |(_, _, audience)| audience);
@@ -129,7 +134,7 @@ fn walk_and_look(
     let mut foreign = Vec::<Link>::new();
     // Those that may be the site's and whose targets are being walked, each with the number of the names that follow its target.
     let mut of_site = Vec::<(Link, usize)>::new();
-    let (mut audience, mut is_behind_unknown_link) = (Audience::All, false);
+    let mut audience = Audience::All;
     while let Some(name) = names.pop() {
         place.name = name;
         of_site.retain(|&(_, following)| following <= names.len());
@@ -158,7 +163,7 @@ fn walk_and_look(
                 let following = names.len();
                 names.extend(names_of(&link.target));
                 of_site.push((link, following));
-                is_behind_unknown_link = true;
+                place.is_behind_unknown_link = true;
                 continue;
             }
             if !is_trusted || !is_of_process || needs_real_name {
@@ -190,14 +195,14 @@ fn walk_and_look(
         }
         let admitted = Audience::with(right, &reached.metadata()?);
         let may_be_renamed = || place.locate(".".as_ref()).metadata().is_ok_and(|it| lets_others_rename(&it));
-        if is_behind_unknown_link || admitted == Audience::User && may_be_renamed() {
+        if place.is_behind_unknown_link || admitted == Audience::User && may_be_renamed() {
             audience = audience.min(admitted);
         }
         if names.is_empty() {
             return Ok((place, reached, audience));
         }
         let folder = first_names::folder_for(&place.path(), reached)?;
-        place = Place { above: place.path(), parent: Some(folder.into()), name: OsString::new() };
+        place = Place { above: place.path(), parent: Some(folder.into()), name: OsString::new(), ..place };
     }
     Err(Errno::NOENT.into())
 }
@@ -210,6 +215,8 @@ struct Place {
     /// The path of the parent, for messages.
     above: PathBuf,
     name: OsString,
+    /// Whether it was reached by a link that [may be the site's](Link::may_be_the_sites).
+    is_behind_unknown_link: bool,
 }
 
 impl Place {

@@ -21,6 +21,8 @@ use crate::{inputs, machine};
 const COMMON_TERMS: [&str; 8] =
     ["version", "evaluated", "max_count", "min_samples", "samples", "options", "parts", "job_name"];
 
+const OUT: &str = "out_digest";
+
 /// Makes sure that the results of `job` can and may be written. Gives the id of the assembly that `--force` gives up.
 ///
 /// It changes no result, except that it puts back an assembly which a killed command was about to replace. If it gives up
@@ -131,7 +133,35 @@ fn check(
     for input in inputs.filter(|path| thresh_reads::look_at(path).is_ok()).filter_map(|path| path.canonicalize().ok()) {
         ensure!(!replaced.contains(&input), out::would_replace(&input));
     }
-    Ok(if assembly.force { out::held(folder)? } else { None })
+    if !assembly.force {
+        return Ok(None);
+    }
+    ensure_not_misled(assembly)?;
+    Ok(out::held(folder)?)
+}
+
+/// A link whose maker is not known may lead to any result of the user's. So one is replaced only if it has been made by this very
+/// path, or of files with the same names.
+fn ensure_not_misled(assembly: &Assembly) -> Result<()> {
+    let folder = &assembly.out;
+    let Some((_, request)) = out::held_request(folder)? else { return Ok(()) };
+    if !thresh_files::has_unknown_link(folder)? || request[OUT] == out_term(folder)? {
+        return Ok(());
+    }
+    ensure!(
+        assembly.paths()?.iter().any(|it| thresh_reads::is_regular_file(it))
+            && request["inputs"] == assembly.describe_reads()?,
+        "{} leads through a link that another user may have made, to a result of other reads that was not made by that \
+         path; if you mean {}, name that",
+        folder.display(),
+        folder.canonicalize()?.display()
+    );
+    Ok(())
+}
+
+/// What a request says of the path by which its OUT was reached.
+fn out_term(folder: &Path) -> Result<Value> {
+    Ok(json!(thresh_cluster::out_digest(&std::path::absolute(folder)?.components().collect::<PathBuf>())))
 }
 
 /// A writer that has just been killed still holds its lock, and so gets the time to die.
@@ -148,6 +178,7 @@ fn recover(folder: &Path) -> Result<()> {
 pub fn request(job: &Job) -> Result<Value> {
     let mut request = common_terms(job)?;
     (request["inputs"], request["streams"]) = (job.assembly.describe_reads()?, json!(job.cluster.stream));
+    request[OUT] = out_term(&job.assembly.out)?;
     if let Some(step) = step_of(job) {
         request["step"] = json!(step);
     }

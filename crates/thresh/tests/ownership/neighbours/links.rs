@@ -143,6 +143,28 @@ fn a_container_follows_the_sites_links_but_none_that_hides_a_name_of_the_users()
 }
 
 #[test]
+fn a_container_replaces_a_result_behind_such_a_link_only_if_it_was_made_by_that_path() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        if !has_containers(sandbox) {
+            return;
+        }
+        ["site", "disk"].iter().for_each(|name| make_folder(sandbox, name, 0, 0o755));
+        make_folder(sandbox, "disk/user", USER, 0o700);
+        symlink("../disk", sandbox.path("site/data")).unwrap();
+        give(&sandbox.path(""), 0, STICKY);
+        let count = |args: &str| in_container(sandbox, &format!("count -t 1 --force {args}"));
+        write(sandbox, "1.fq", &sandbox.read("0.fq").repeat(2), USER, 0o644);
+        count("-o disk/user/real 0.fq").unwrap();
+        let before = sandbox.read("disk/user/real/spectrum.tsv");
+        assert!(count("-o site/data/user/real 1.fq").unwrap_err().contains("disk/user/real, name that"));
+        assert_eq!(sandbox.read("disk/user/real/spectrum.tsv"), before);
+        for out in ["site/data/user/linked 0.fq", "site/data/user/linked/ 1.fq", "disk/user/linked 0.fq"] {
+            count(&format!("-o {out}")).unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_guests_link_does_not_borrow_the_group_of_its_folder() {
     /// This user has an account, and the other guest has none.
     const DAEMON: u32 = 1;
