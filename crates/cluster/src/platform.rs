@@ -89,6 +89,10 @@ pub trait File: Send + Sync {
     fn is_deleted(&self) -> bool {
         false
     }
+    /// Whether it lies outside the node's folder, and may not last as long. What only it holds is then saved in the folder.
+    fn is_outside(&self) -> bool {
+        false
+    }
     /// Drops the file from the page cache. After a failed sync, the cache may hold data that the disk does not.
     fn uncache(&self) {}
 }

@@ -63,7 +63,7 @@ impl Store {
     }
 
     fn sync_in_turn(&self) -> io::Result<()> {
-        let mut moves = 0;
+        let (mut moves, mut has_met_cleaner) = (0, false);
         loop {
             let deleted = self.sync_files().unwrap_or_else(|error| {
                 self.state.lock().sync_failure.get_or_insert(error.to_string());
@@ -74,6 +74,7 @@ impl Store {
                 break;
             }
             moves += 1;
+            has_met_cleaner |= deleted.iter().any(|file| !file.is_outside());
             let moved = match moves <= MOST_MOVES {
                 true => self.move_records(&deleted),
                 false => Err(io::Error::other("they are deleted again and again")),
@@ -82,13 +83,13 @@ impl Store {
             state.has_lost_segments = moved.is_err();
             moved.inspect_err(|_| deleted.iter().for_each(|file| state.note_unsynced(file))).map_err(cannot_keep)?;
         }
-        if moves > 0 {
+        if has_met_cleaner {
             warn_of_cleaner();
         }
         Ok(())
     }
 
-    /// Syncs the files that have been written to, and gives those that turn out to be deleted.
+    /// Syncs the files that have been written to, and gives those that turn out to be deleted, or lie outside the folder.
     fn sync_files(&self) -> io::Result<Vec<Arc<dyn File>>> {
         let (files, names) = {
             let mut state = self.state.lock();
@@ -96,6 +97,10 @@ impl Store {
         };
         let mut deleted = Vec::new();
         for file in files {
+            if file.is_outside() {
+                deleted.push(file);
+                continue;
+            }
             match file.write_back(&|| self.note_activity()).and_then(|()| file.sync()) {
                 Err(_) if file.is_deleted() => deleted.push(file),
                 // After a failed sync Linux still serves the lost writes from its cache, and the next process would take

@@ -2,6 +2,7 @@
 //!
 //! That is a node's folder like any other, so its job can be resumed from there. The first folder may have been damaged or rolled
 //! back, so the batches that an earlier process has left in the backup are never written over, and the node reads them too.
+//! Its first sync puts those back that the first folder lacks.
 //! A sync succeeds only once both folders have all that the file holds, unless the backup has been given up.
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use thresh_cluster::{Disk, File};
 use thresh_files::NodeFiles;
 
 use super::NodeDisk;
-use super::expendable::ExpendableFile;
+use super::earlier_backup::EarlierBackup;
 use crate::patience::Patience;
 use crate::state::NodeDir;
 
@@ -57,10 +58,7 @@ impl Backup {
     /// Opens the file with one of those names.
     pub(super) fn open_earlier(&self, name: &str) -> Option<io::Result<Arc<dyn File>>> {
         let (disk, name) = (self.disk.clone(), name.strip_prefix(EARLIER)?.to_owned());
-        Some(match &self.patience {
-            Some(patience) => ExpendableFile::open(patience, move || disk.open(&name)),
-            None => disk.open(&name),
-        })
+        Some(EarlierBackup::open(self.patience.clone(), move || disk.open(&name)))
     }
 
     /// Does something in its folder. Gives `None` if it has been given up.

@@ -13,7 +13,7 @@
 //! | `disk` | Keeps the record of a running node up to date |
 //! | `last_team` | Notes in OUT which folders of a job of `srun` are the latest |
 //! | `backup` | Writes what a node saves to a second folder too |
-//! | `expendable` | Lets it do without that folder's earlier batches if their disk hangs |
+//! | `earlier_backup` | Lets it read that folder's earlier batches, unless their disk hangs |
 //! | `discard` | Deletes the folders that are of no more use |
 //! | `upgrade` | Gives the folders of the first release their records |
 
@@ -22,7 +22,7 @@ mod backup;
 mod decide;
 mod discard;
 mod disk;
-mod expendable;
+mod earlier_backup;
 mod found;
 mod last_team;
 mod results;

@@ -130,6 +130,34 @@ fn the_backups_make_good_an_out_that_is_rolled_back_or_damaged() {
 }
 
 #[test]
+fn what_only_the_backups_hold_is_put_back_into_out() {
+    for is_kept in [false, true] {
+        let sandbox = sandbox();
+        close_early(&sandbox, (0, [1, 2, 3]), || sandbox.copy_synced("out", "nightly"));
+        sandbox.copy_synced("nightly", "out");
+        let args = format!("{STREAMS} --keep-state");
+        let tasks = start(&sandbox, (1, [1, 2, 3]), 99, &args);
+        sandbox.wait_for_members("-o out", 3);
+        if is_kept {
+            sandbox.run("submit -o out --stream late 1.fq");
+            assert_eq!(codes(tasks), [0; 3]);
+        } else {
+            // All of its batches are saved already.
+            sandbox.run("submit -o out --stream late --no-close 1.fq");
+            drop(tasks);
+        }
+        let tasks = start(&sandbox, (2, [4, 5, 6]), 99, &format!("{args} --force --use-saved-pipes"));
+        if !is_kept {
+            sandbox.wait_for_members("-o out", 3);
+            sandbox.run("submit -o out --stream late 1.fq");
+        }
+        assert_eq!(codes(tasks), [0; 3]);
+        sandbox.assert_same("out", "expected", "without the backups");
+        assert!(!sandbox.logs().contains("cleaners"));
+    }
+}
+
+#[test]
 fn a_stream_stays_closed_though_out_is_rolled_back() {
     let sandbox = sandbox();
     close_early(&sandbox, (0, [1, 2, 3]), || sandbox.copy_synced("out", "nightly"));
