@@ -64,8 +64,9 @@ pub trait Disk: Send + Sync {
     fn begin_anew(&self, _other_job: u64) -> io::Result<bool> {
         Ok(false)
     }
-    /// Is told that it knows of all that has been acknowledged so far, and that the team of this epoch may acknowledge more.
-    fn note_team(&self, _epoch: u64) {}
+    /// Is told that it knows of all that has been acknowledged so far, and that the team of this epoch may acknowledge more
+    /// once so many `members` have been told that.
+    fn note_team(&self, _epoch: u64, _members: usize) {}
 }
 
 /// A file on a [`Disk`].

@@ -381,11 +381,10 @@ impl NodeDir {
         self.folder.touch(&format!("{}{disk}", Self::DISK)).map_err(|error| cannot_write(self.path(), error))
     }
 
-    /// Notes a member of a team, and forgets that member's earlier teams.
-    pub fn replace_member(&self, team: &str, member: &str) -> Result<()> {
-        let name = [Self::MEMBER, team, member].concat();
-        let is_earlier = |it: &str| it.starts_with(Self::MEMBER) && it.ends_with(member) && it != name;
-        let noted = self.folder.touch(&name).and_then(|()| self.folder.remove_files(is_earlier));
+    /// Notes a member of a team, and removes the notes that are of no more use.
+    pub fn note_member(&self, member: &str, is_outdated: impl Fn(&str) -> bool) -> Result<()> {
+        let name = [Self::MEMBER, member].concat();
+        let noted = self.folder.touch(&name).and_then(|()| self.folder.remove_files(is_outdated));
         noted.map_err(|error| cannot_write(self.path(), error))
     }
 

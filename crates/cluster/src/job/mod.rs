@@ -72,7 +72,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     }
     let (spec, phases, publisher) = (&node.config.spec, context.phases(), context.publisher());
     if !member.suppliers().contains(&member.rank()) {
-        node.disk.note_team(member.view.epoch);
+        node.disk.note_team(member.view.epoch, member.team.size() - member.suppliers().len());
     }
     preflight::check(&member.team, &node.config, updates, reporter)?;
     preflight::protect_inputs(&member.team, (&node.config, node.stamper), updates, reporter)?;

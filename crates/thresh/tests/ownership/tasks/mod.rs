@@ -173,6 +173,20 @@ fn nor_does_a_host_that_was_lost_within_the_last_step() {
     assert_resumes(&sandbox, 2, &[2, 3, 4]);
 }
 
+/// Tasks that are cancelled end moments apart, so one may note itself in a team that goes no further.
+#[test]
+fn a_team_that_only_one_member_has_begun_leaves_no_host_behind() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[1, 2, 3], "0.fq");
+    let home = "out/state/job-*/hosts";
+    let note =
+        sandbox.list(home).into_iter().filter(|it| it.starts_with("member@") && it.contains("@n1+")).max().unwrap();
+    let mut numbers = Vec::from_iter(note.split('-'));
+    numbers[1] = "999000000000";
+    fs::copy(sandbox.path(home).join(&note), sandbox.path(home).join(numbers.join("-"))).unwrap();
+    assert_resumes(&sandbox, 1, &[2, 3, 4]);
+}
+
 #[test]
 fn a_mistaken_command_costs_a_job_of_srun_no_acknowledged_reads() {
     let sandbox = sandbox();
