@@ -57,7 +57,7 @@ The black-box checker broke a promise in 29 of 806 schedules, all with one `--jo
 
 A node whose inputs or OUT differ from those that the job has recorded for its rank was refused already, and neither kind gets past that check. In the second, the job has recorded nothing for rank 0, since its
 own node 0 never ran. The commands that do run are exactly those of a sound job whose first host names no reads and has an OUT of its own. To refuse it, all peers would have to give one OUT or list each other's reads,
-which ends jobs on hosts that share nothing. So it stays a limit, and two names prevent it.
+which ends jobs on hosts that share nothing. So it stayed a limit, and two names prevent it. [The form of its OUT](bugs/host-without-reads-publishes-the-last-sample-under-one-name.md) now shows most such cases.
 
 Of 217 further schedules of all families, three had a breach of that second kind. In one more, seed 710018, a node ended by SIGHUP. thresh sends no such signal, and the shell that had started the checker
 exited within seconds of that, but the cause is not proved. Its record was not kept, and six runs in the foreground held.

@@ -26,6 +26,7 @@ not in this repository, since the tests have taken their place.
 - [`submit` acknowledged batches that one node held, or none](batch-is-acknowledged-after-its-holders-have-died.md)
 - [While one of two racks was away, batches were acknowledged in the other](batches-are-acknowledged-in-one-rack.md)
 - [Batches were acknowledged into files that had been deleted](batches-are-acknowledged-into-deleted-files.md)
+- [Batches that a job read from its backups were never put back into OUT](batches-from-the-backups-are-not-put-back.md)
 - [The batches of a full host's file had one copy](batches-of-a-full-hosts-file-have-one-copy.md)
 - [The whole files of Illumina's `bcl2fastq` were refused as cut short (open in part)](bgzf-from-bcl2fastq-is-refused.md)
 - [A host that had come back blank and cut off acknowledged `stop`, and the job served on](blank-nodes-acknowledge-a-stop-while-the-job-serves-on.md)
@@ -33,6 +34,7 @@ not in this repository, since the tests have taken their place.
 - [A peer without its folder let kept reads replace a result of other reads](blank-peer-lets-kept-reads-replace-another-result.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
 - [Cached attributes let `check` pass edited reads](cached-attributes-let-check-pass-edited-reads.md)
+- [A cancelled job of `srun` left one host as its last team](cancelled-job-leaves-one-host-as-its-last-team.md)
 - [Errors of a deep molecule that follow each other made false contigs](chains-of-errors-of-a-deep-molecule-make-contigs.md)
 - [A file that changed while it was read ended the job with 75, and another `--batch-size` was called a changed file](changed-file-asks-for-a-retry-that-cannot-work.md)
 - [The chart of depth against GC was in counts of k-mers](chart-of-depth-is-not-in-the-depth-of-the-table.md)
@@ -235,7 +237,7 @@ not in this repository, since the tests have taken their place.
 - [One of two hosts that had missed `stop` went on answering lookups](host-that-missed-the-stop-serves-on-alone.md)
 - [A host that served OUT held both copies of a job's reads (open in part)](host-that-serves-out-holds-both-copies.md)
 - [A host with most of a step's cores can take more than `srun --mem` gives it](host-with-most-cores-exceeds-the-memory-of-its-step.md)
-- [A host without reads publishes the last sample if two have one name (open)](host-without-reads-publishes-the-last-sample-under-one-name.md)
+- [A host without reads published the last sample if two had one name (open in part)](host-without-reads-publishes-the-last-sample-under-one-name.md)
 - [Hosts that are just back from a cut make no majority (open)](hosts-just-back-from-a-cut-make-no-majority.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
 - [A backup could fail a job that would do without it](hung-scratch-space-fails-a-job-that-needs-no-backup.md)
@@ -361,7 +363,7 @@ not in this repository, since the tests have taken their place.
 - [Some messages misled](messages-that-mislead.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
-- [A command whose file is missing gives the last sample's contigs (open)](missing-file-gives-the-last-samples-contigs.md)
+- [A command whose file is missing gives the last sample's contigs (open in part)](missing-file-gives-the-last-samples-contigs.md)
 - [Each copy of a deep molecule that is in short pieces can count towards the genome's size](molecule-in-pieces-counts-towards-the-size.md)
 - [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)

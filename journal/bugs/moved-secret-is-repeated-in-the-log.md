@@ -16,5 +16,9 @@ To refuse all private files there would refuse every user with the umask 077. To
 **Private reads.** Those that got the name of an input were assembled, and the colleague could read the contigs. The user renames their file to `a.fq` and means it, or a colleague does: a rename leaves no trace of who made it.
 But both histories can get one answer. The file is read, and the results get the mode 600: `private_reads_that_a_neighbour_may_have_renamed_give_private_results`. The user who meant to share them has to run `chmod`.
 
-**What is left.** A job never sees the file behind a pipe or a stream. Nor can a program keep others from deleting files there.
+**Pipes, clients and other hosts.** Only the process that opened the file knew of that. A node now tells the leader as it joins, and a client with its closing, and the manifest keeps it. For a pipe, the files count that
+its writers, and theirs, name or have open: `so_do_those_that_come_by_a_pipe_a_client_or_another_host`. A note in OUT would have been simpler, but the colleague may be able to delete that.
+To close the results of every pipe in a group's folder would end ordinary sharing. The manifest has the new field `audience`.
+
+**What is left.** The writers are looked at once, so a file that a script opens later is not seen, nor one that fits in the pipe. Nor can a program keep others from deleting files there.
 [A script](../../tests/known/neighbours/renamed-private-reads-are-assembled.sh) is expected to fail.

@@ -8,7 +8,9 @@
 
 **Fix.** It treats its pipe as a node does that has lost its folder: a job that has closed that stream waits until the pipe has been compared. One of two nodes joins too, and the other then assembles shared files alone.
 
-**What no fix can do.** Without `--secret-file`, the secret is on that disk. A process that cannot read it looks to the others like any stranger, whom they must keep out.
+Without `--secret-file`, the secret is on that disk. One that is only full or read-only still gives it, and the node now joins by that: `a_peer_whose_disk_is_full_joins_by_the_secret_that_is_on_it`.
+
+**What no fix can do.** A process that cannot read the secret looks to the others like any stranger, whom they must keep out.
 
 **Test.** `a_node_whose_disk_is_sick_from_the_start_supplies_its_pipe`, `a_pipe_is_compared_with_its_saved_reads_though_its_disk_is_sick` and
 `one_of_two_nodes_assembles_shared_files_if_the_others_disk_is_sick_from_the_start` all fail without the fix.

@@ -14,5 +14,8 @@
 
 **Without a name or an id.** `check` accepts no such result of a stream. But one that has appeared since the task's command began is of the job that it would have joined, so it now succeeds: `so_does_one_of_a_job_without_a_name`.
 
-**What no fix can do.** A task that begins after the end finds the same OUT and environment as the second command of a late task, which is meant for another sample's stream. The first should exit with 0, and the second must not.
+**After the end.** A process that Slurm has started as the task, and that has never waited for a child, is no second command. It now succeeds too: `so_does_one_of_a_stream_without_a_name_unless_it_has_run_another_command`.
+`SLURM_TASK_PID` alone would not do, since a shell gives its process to its last command.
+
+**What no fix can do.** A command of a script that begins after the end finds the same OUT and environment as the second command of a late task, which is meant for another sample's stream. The first should exit with 0, and the second must not.
 A note by the first command would not help, since that may have been killed. `--run-id` tells them apart, and the example script gives it. [The script](../../tests/known/tasks/task-that-starts-after-an-unnamed-stream-job-fails.sh) is expected to fail.
