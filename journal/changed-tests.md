@@ -105,3 +105,36 @@ A model that wrote none of the changes read each change of an existing test sinc
 
 Seed 52007292 has since got its expected failure.
 The two scenarios of sick hosts [have their strict form back](bugs/lossy-hosts-connection-is-renewed-in-vain.md).
+
+## From `fa86ed8d` to `175c367f`
+
+An independent checker, a model that wrote none of the changes, read each change of an existing test up to `175c367f`. It built nothing.
+It ran the scripts that are said below to pass or fail on a build of `63f876ec`. All else that is said to pass is the authors' word.
+
+Two earlier objections still stand. The simulator's excuse for a starting node with a sick disk has no bound.
+The two tests that an old folder does not revive a job still meet no folder that can be read but not synced, as `DiskFault::OnlyReadable` would give them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `RACES` | 61104659 and 43044360 are added | **Objection:** 61104659 may now pass or fail unseen, and no reason is recorded. A seed replays exactly, so one of the two must be demanded. 43044360 must pass, so its entry is idle |
+| The simulator's expected failures | 43044360, 52001564 and 61031236 must pass, with no known fix. 52007292, 61034575 and 61102144 must fail | Accepted, as their causes stay listed as open. Those of 52001564 and 61031236 have no failing test |
+| Seed 51017370 | Its failure may name any node | Accepted. It must still fail, and for a batch that is not saved in time |
+| The simulator's count of copies | A batch that was on no disk gets 3 s for its copies | Accepted, though six failing seeds pass by it. The old judge looked between two syncs of a batch that was being sent again. The excuse is bounded, and needs a batch that had no copy in a job at rest. The seventh seed, 61101062, got a fix and two scenarios |
+| The two scenarios of sick hosts | No connection may be renewed first | Stricter |
+| `a_compressed_pipe_that_is_too_long_to_keep_...` | It is submitted with `--no-close`, and then again with a closing | **Objection:** the closing client now only repeats saved batches. The usual case, in which one client saves and closes, has lost its test. Each option needs a fresh job |
+| `two_commands.rs` | A client that is refused for other reads is not started again | Accepted. The old test kept the job from its pause limit. Exit 75 is allowed in the same cases as before, and the three seeds that hung are pinned |
+| `a_long_window_in_a_later_frame_of_zstd_...` | Demands success within the least memory, for a refusal | Stricter. The refusal is still demanded of a pipe |
+| `a_reference_that_nothing_verifies_...` | Expects other advice | Accepted. It pinned advice that ruined the file |
+| `three_units_that_are_too_short_for_anchors_...` | Its successor allows no wrong array of 80, for 9 of 40 | Stricter. A new case at 20x failed, and is an expected failure of a listed bug |
+| `noisy_reads_of_a_few_kilobases_...` | Beside four times as much foreign sequence at 1x, it demands the threshold 2 and a warning, for 3 or more and none | Accepted. Those are the reads of a plastid beside a thin nucleus too, and the cost is stated. The old demand stays for foreign sequence that is there only once |
+| `low_qualities_tell_thin_noisy_reads_...` | Noisy reads with high scores get the threshold 2, for 1 | Stricter. They stood in for a polyploid, and a true one now has the old demand |
+| The known script of a shuffled part | Deleted, with its known issue | **Objection:** it still fails, with 15,000 reads for 10,000. Its successor asks only for a warning. The bug needs a fix, its expected failure, or a place among what is not promised |
+| The known script of a stale mount | Deleted | Its case has a test that must pass. **Objection:** the bug is open in part, and has no expected failure any more |
+| The known script of an assembly among the reads | Deleted | Its case has a test that must pass. **Objection:** an assembly in even pieces still passes for reads, with neither a known issue nor an expected failure |
+| The known script of thin noisy reads | 3x for 10x, and a limit of 150,000 k-mers for 200,000 | Accepted. The old one passes. The new one fails, and passes without its trigger. **Objection:** the other half of its known issue, a fragmented assembly that passes for reads, has no expected failure |
+| The known scripts of a thin nucleus and of short units | Deleted | Accepted. Both pass, and tests that must pass replace them |
+| The known scripts of an old table's threshold and of new host names | Deleted | Accepted. Tests that must pass have their cases |
+| The known script of a container | It writes behind the link, and no longer reads there | Accepted. The old one still fails, since the link is followed. But the results are now as closed as the reads, which a test demands |
+| The known scripts of renamed reads and of one name for two samples | A pipe for a file; two hosts for three | Accepted. They show what is left of listed bugs. The old one of renamed reads passes |
+| The pinned manifest, two mutants and the unit tests of peers, decisions and spelling | Follow new fields and moved code | As strict |
+| `calls.c`, the harnesses, the skipping of tests, and the tests of plans, signals and the example script | Moved, shared, or given more cases | As strict |
