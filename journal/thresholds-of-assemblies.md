@@ -74,3 +74,33 @@ The format would be a surer sign, but a batch does not record it, and reads come
 
 On fresh seeds, `4d8eec97`, the rule before and this one were wrong on 28, 29 and 7 of 150 assemblies in contigs of 250 to 8,000 bases.
 Of 120 sets of reads in FASTA, at 6 to 40x with up to 5% errors and 30% contaminants, they were wrong on 80, 49 and 30.
+
+## Doubt
+
+No rule on the depths is right for both, so I added two things.
+
+**The format.** Each node looks at its own files as the command starts, and the team takes the surest answer. A flag in the batch would also serve pipes, but would change the digests of saved reads.
+Input with qualities is reads, unless it is long and has one depth in most windows.
+
+**A third answer.** The earlier rule still gives the likelier one, but a matrix uses it only if a second sign agrees. These signs were tried on 500 assemblies and 500 sets of reads in FASTA.
+The earlier rule took 446 and 91 of them for assemblies:
+
+| An assembly is sure if | Assemblies left in doubt | Reads still taken for one |
+|---|---|---|
+| One depth has 40% of the windows within 2 of it, or depths 1 and 2 have twice those of 3 and 4 | 21 | 30 |
+| The same with 60% | 62 | 19 |
+| The two depths after the commonest have under half of its windows | 46 | 14 |
+| **They have fewer than it** | **9** | **42** |
+| Half for noisy windows, and fewer for others | 32 | 23 |
+
+Every row trades one for the other. I took the most lenient, since the manual gives `--min-count 1` for assemblies, and since a tetraploid of real *Arabidopsis* sequence has 0.56.
+Very repetitive assemblies needed [three more signs](bugs/polyploid-assembly-in-long-contigs-passes-for-reads.md).
+
+| On fresh seeds | Wrong before | Wrong | Refused |
+|---|---|---|---|
+| 150 assemblies, in contigs of 250 bases to 40 kb | 15 | 5 | 18 |
+| 60 with 70 to 92% repeats, in contigs of 1 to 150 kb | 6 | 0 | 4 |
+| 150 sets of reads in FASTA, at 3 to 40x with up to 5% errors and 30% contaminants | 42 | 21 | 55 |
+| The same in FASTQ, with equal qualities | 42 | 1 | 0 |
+
+Only one of the refused sets of reads was uncontaminated and had a k-mer depth of over 4.

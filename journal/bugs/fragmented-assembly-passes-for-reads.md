@@ -8,9 +8,9 @@
 
 **Fix.** Sequences of any length are looked at, and the input [keeps its k-mers unless it shows itself to be reads](../thresholds-of-assemblies.md#fixed-copies).
 
-**Test.** `no_contig_need_be_long_for_an_assembly_to_keep_its_k_mers`, and `what_may_be_contigs_or_contaminated_reads_keeps_its_k_mers_with_a_warning`.
+**Test.** `no_contig_need_be_long_for_an_assembly_to_keep_its_k_mers`, and `a_matrix_asks_for_the_threshold_of_what_may_be_contigs_or_reads`.
 
-**Cost.** Single reads of 302 to 767 bases with over 2% of thin contaminants keep their errors under `--min-count 1`, with a warning that names the way out.
-Input with no sequence of over 301 bases is still taken for reads, now with `low-coverage` if it has no peak.
+**Cost.** FASTA that may be either [is refused by a matrix](../thresholds-of-assemblies.md#doubt) without `--min-count`. Of 150 fresh assemblies that was 18, of which 14 had contigs of under 1 kb.
 
-**What is left.** 7 of 150 fresh assemblies still passed for reads. Four were in equal pieces of 250 bases. The other three had contigs of 350 to 700 bases, and 90% repeats or six to eight distant subgenomes.
+**What is left.** 5 of those 150 still pass for reads. All are in equal pieces of 250 bases, with 80% repeats or more, and look just like deep short reads with a contaminant.
+[A script](../../tests/known/panels/repetitive-assembly-in-short-pieces-passes-for-reads.sh) is expected to fail.

@@ -12,5 +12,9 @@
 
 **Cost.** Every k-mer with a count over 1 is compared with the windows, and not only the deep ones.
 
-**What is left.** Reads whose k-mers have a depth of under about 3 may keep the threshold 1, and so may deeper ones with many repeats or contaminants. Pieces of a genome that mostly do not overlap, and differ by a 20th where they do, may be noisy reads or the contigs of a hybrid. The same file then needs two answers, and it keeps its k-mers.
+**Later.** The format now counts, and [a matrix refuses what is in doubt](../thresholds-of-assemblies.md#doubt). `a_matrix_asks_for_the_threshold_of_what_may_be_contigs_or_reads` and `reads_with_qualities_are_never_in_doubt` test that.
+An independent tester, a model, had also shown that thin mates of 350 bases kept their errors.
+
+**What is left.** Of 150 fresh sets of thin, noisy or contaminated reads, 21 still pass for an assembly as FASTA, and at most one as FASTQ. Most have a k-mer depth of under 3, and the others repeats and a contaminant.
+Stricter rules refused as many assemblies as they caught sets of reads.
 [A script](../../tests/known/panels/thin-noisy-reads-pass-for-an-assembly.sh) is expected to fail.

@@ -12,5 +12,5 @@
 
 **Cost.** One more field. The groups of `4d8eec97` lack it, so their receipts are asked, which name the tables of their own sheets. A copy of a table is another table, as it is within one sheet.
 
-**What is left.** Without its receipt, an old group of a table has the very bytes of an old group of that table's copy, which is allowed. The receipt of an old group of groups names only those groups, and to follow it there has not been tried.
+**What is left.** Without its receipt, an old group of a table has the very bytes of an old group of that table's copy, which is allowed. The receipt of an old group of groups names only those groups. They are asked in turn, as long as they are still there.
 [A script](../../tests/known/panels/one-table-passes-in-two-old-groups.sh) is expected to fail.

@@ -34,7 +34,7 @@ impl Description {
     /// A checksum of the numbers that the other files do not show. `run.json` has it, since a copy may lack the receipt.
     pub(crate) fn thresholds_checksum(&self) -> u32 {
         let own = match self.contents {
-            Contents::Table { auto_min_count, .. } => auto_min_count,
+            Contents::Table { auto_min_count, is_in_doubt, .. } => auto_min_count | u64::from(is_in_doubt) << 63,
             Contents::Matrix { min_samples, .. } => min_samples as u64,
         };
         let of_samples = self.samples().iter().flat_map(|sample| [sample.min_count, sample.kmers]);
@@ -59,6 +59,9 @@ pub enum Contents {
         max_count: u32,
         /// The least count of a solid k-mer, by the sample's spectrum.
         auto_min_count: u64,
+        /// Whether that is only a guess, since the sample may be an assembly or reads. No matrix uses it then.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_in_doubt: bool,
     },
     /// A bit for each sample.
     Matrix {
@@ -110,7 +113,8 @@ mod tests {
         let checksum =
             |contents| Description { format: 1, k: 31, kmers: 7, checksum: 9, contents }.thresholds_checksum();
         assert_eq!(
-            [Contents::Table { min_count: 2, max_count: 255, auto_min_count: 4 }, matrix].map(checksum),
+            [Contents::Table { min_count: 2, max_count: 255, auto_min_count: 4, is_in_doubt: false }, matrix]
+                .map(checksum),
             [1_638_707_915, 3_187_257_239]
         );
     }

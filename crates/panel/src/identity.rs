@@ -1,5 +1,6 @@
 //! Tells one table from another, so that none becomes two samples by way of two groups.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use thresh_dna::mix;
@@ -10,23 +11,33 @@ use crate::reader::Saved;
 impl Saved {
     /// For each of its samples, a digest of that one's table, if it is known.
     pub(crate) fn tables(&self) -> Vec<Option<String>> {
+        self.tables_beside(&mut BTreeSet::new())
+    }
+
+    /// Receipts may lead in a circle, so a group is `seen` only once.
+    fn tables_beside(&self, seen: &mut BTreeSet<String>) -> Vec<Option<String>> {
         let Contents::Matrix { samples, tables, .. } = &self.description.contents else {
             return vec![Some(digest(&self.folder, self.description.checksum))];
         };
-        let mut tables = if tables.is_empty() { self.tables_in_receipt().unwrap_or_default() } else { tables.clone() };
+        let mut tables =
+            if tables.is_empty() { self.tables_in_receipt(seen).unwrap_or_default() } else { tables.clone() };
         tables.resize(samples.len(), None);
         tables
     }
 
-    /// Release 4d8eec97 noted only the [lines](crate::Panel::lines) of a matrix's own sheet.
-    fn tables_in_receipt(&self) -> Option<Vec<Option<String>>> {
+    /// Release 4d8eec97 noted only the [lines](crate::Panel::lines) of a matrix's own sheet. The groups among those are asked in turn.
+    fn tables_in_receipt(&self, seen: &mut BTreeSet<String>) -> Option<Vec<Option<String>>> {
         let mut tables = Vec::new();
         for line in thresh_files::anybodys_request(&self.folder)?["samples"].as_array()? {
             let mut parts = line.as_str()?.rsplit(" from count ");
             let (folder, sizes) = parts.next()?.split_once(": ")?.1.rsplit_once(", of ")?;
-            match parts.count() {
-                1 => tables.push(Some(digest(folder.as_ref(), sizes.rsplit(' ').next()?.parse().ok()?))),
-                samples => tables.extend(vec![None; samples]),
+            let checksum = sizes.rsplit(' ').next()?.parse().ok()?;
+            let own = digest(folder.as_ref(), checksum);
+            let saved = Self::read(folder.as_ref()).ok().filter(|it| it.description.checksum == checksum);
+            match (saved.filter(|_| seen.insert(own.clone())), parts.count()) {
+                (Some(saved), _) => tables.extend(saved.tables_beside(seen)),
+                (None, 1) => tables.push(Some(own)),
+                (None, samples) => tables.extend(vec![None; samples]),
             }
         }
         Some(tables)

@@ -12,6 +12,10 @@ use crate::description::{Contents, Sample};
 use crate::reader::{self, Saved};
 use crate::sheet::{self, Entry};
 
+/// Says why a table has no threshold, and what to do.
+pub(crate) const IN_DOUBT: &str = "may be of an assembly or of reads, so its threshold is not known. If it is of reads, count \
+    them without --min-count 1. If it is of an assembly, merge it with --min-count 1, and list that matrix beside any tables of reads";
+
 /// What a matrix is made of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Panel {
@@ -107,7 +111,10 @@ impl Input {
             return Err(format!("{} is not valid UTF-8; rename it", saved.folder.display()));
         }
         let samples = match saved.description.contents {
-            Contents::Table { min_count: least, max_count, auto_min_count } => {
+            Contents::Table { min_count: least, max_count, auto_min_count, is_in_doubt } => {
+                if wanted.is_none() && is_in_doubt {
+                    return Err(format!("{folder} {IN_DOUBT}"));
+                }
                 let min_count = wanted.unwrap_or(auto_min_count.max(least));
                 if !(least..=max_count.into()).contains(&min_count) {
                     return Err(format!(

@@ -32,7 +32,7 @@ pub fn draw_kmers(rng: &mut Rng, k: usize, kmers: usize) -> Vec<Vec<u8>> {
 }
 
 pub fn table(max_count: u32) -> Contents {
-    Contents::Table { min_count: 1, max_count, auto_min_count: 2 }
+    Contents::Table { min_count: 1, max_count, auto_min_count: 2, is_in_doubt: false }
 }
 
 pub fn matrix(names: impl Iterator<Item = usize>) -> Contents {

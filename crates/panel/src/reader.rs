@@ -72,7 +72,7 @@ impl Saved {
         Self::read(folder).or_else(|error| thresh_files::recover(folder).map_or(Err(error), |()| Self::read(folder)))
     }
 
-    fn read(folder: &Path) -> io::Result<Self> {
+    pub(crate) fn read(folder: &Path) -> io::Result<Self> {
         let refusal = |why: &str| io::Error::new(ErrorKind::InvalidData, format!("{} {why}", folder.display()));
         let foreign = || refusal("holds no table and no matrix; give the OUT of `thresh count` or `thresh matrix`");
         if !folder.metadata().map_err(|error| unreadable(folder, error))?.is_dir() {

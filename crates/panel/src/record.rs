@@ -6,6 +6,7 @@ use thresh_rules::warning::{Code, listed};
 
 use crate::count::Counted;
 use crate::description::{Contents, Description};
+use crate::panel::IN_DOUBT;
 
 /// A sample is odd if its k-mers differ by more than this factor from those of the median sample.
 const ODD_FACTOR: u64 = 2;
@@ -36,11 +37,10 @@ struct KmersOfReads {
 
 impl Record {
     /// That of `thresh count`.
-    pub fn of_table(
-        Counted { description, spectrum, may_be_reads, is_thin, has_copies, .. }: &Counted,
-        job: Job,
-    ) -> Self {
-        let Contents::Table { max_count, .. } = description.contents else { unreachable!("it was counted") };
+    pub fn of_table(Counted { description, spectrum, is_thin, has_copies, .. }: &Counted, job: Job) -> Self {
+        let Contents::Table { max_count, is_in_doubt, .. } = description.contents else {
+            unreachable!("it was counted")
+        };
         let reads = KmersOfReads {
             kmers_total: spectrum.occurrences(),
             kmers_distinct: spectrum.at_least(1),
@@ -49,13 +49,11 @@ impl Record {
         let sentence = "much of the sequence has no peak in the spectrum, so the coverage is low and a matrix will lack much \
                         of the genome; add reads, or for an assembly give --min-count 1 to count and to matrix. If the \
                         thin sequence is a contaminant's, a higher --min-count leaves it out";
-        let of_doubt = "the input may be a fragmented assembly or contaminated reads, so all of its k-mers will be present \
-                        in a matrix; if it has reads, count them without --min-count 1";
         let of_copies = "many reads seem to have been given more than once, so their counts are too high; leave out copies \
                          of files, such as raw ones beside trimmed ones";
         let found = [
             is_thin.then(|| Code::LowCoverage.saying(sentence)),
-            may_be_reads.then(|| Code::UnsuitableMinCount.saying(of_doubt)),
+            is_in_doubt.then(|| Code::UnsuitableMinCount.saying(format!("the table {IN_DOUBT}"))),
             has_copies.then(|| Code::RepeatedReads.saying(of_copies)),
         ];
         let (warnings, warning_codes) = listed(found.into_iter().flatten());

@@ -3,6 +3,7 @@
 //! After a fault, only the shards that were lost are counted again, and the sort is repeated.
 
 mod copies;
+mod depths;
 mod singletons;
 mod sort;
 mod thin;
@@ -13,6 +14,7 @@ use thresh_dna::{Spectrum, with_width};
 use thresh_exchange::Result;
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules, SpectrumPeak};
 
+pub use self::singletons::InputFormat;
 use self::singletons::Singletons;
 use self::sort::{Solids, sort};
 use crate::description::{Contents, Description, FORMAT};
@@ -27,8 +29,6 @@ pub struct Counted {
     pub description: Description,
     /// That of all k-mers, with their counts as they are in the reads.
     pub spectrum: Spectrum,
-    /// Whether it is taken for an assembly only because that loses no k-mer.
-    pub may_be_reads: bool,
     /// Whether the threshold leaves out much of the genome.
     pub is_thin: bool,
     /// Whether many reads were given more than once.
@@ -40,19 +40,24 @@ pub struct Counted {
 }
 
 /// Makes the table of the reads, with the k and the threshold of the options. The whole team must call this.
-pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Result<Counted, Refusal>> {
+pub fn count(
+    context: &Context,
+    tables: &Tables,
+    max_count: u32,
+    format: InputFormat,
+) -> Result<Result<Counted, Refusal>> {
     let (team, k) = (context.team, context.options.ks[0]);
     context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
     let (spectrum, lists) = thresh_assembly::count_for_saving(context, tables, k)?;
-    let singletons = Singletons::of(context, &lists, k)?;
-    let are_singletons_true = singletons == Singletons::True;
+    let singletons = Singletons::of(context, &lists, k, format)?;
+    let are_singletons_true = singletons.are_true && singletons.is_sure;
     let times = if are_singletons_true { 1 } else { copies::times_given(context, &spectrum, k)? };
     let (once, with_copies) = (copies::given_once(&spectrum, times), |least: u64| times * (least - 1) + 1);
     let by_peak = with_copies(Rules::new(&Options::DEFAULT, k, &once).min_count);
     let lacks_peak = SpectrumPeak::of(&once).is_none()
         || thin::would_lose_sequence(with_copies(LEAST_MIN_COUNT)..by_peak, context, &spectrum, &lists, k)?;
     let auto_min_count = match context.options.min_count {
-        Some(1) if singletons != Singletons::Errors => 1,
+        Some(1) if singletons.are_true => 1,
         _ if lacks_peak => with_copies(LEAST_MIN_COUNT),
         _ => by_peak,
     };
@@ -73,10 +78,10 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     let total_count = spectrum.rows_in(min_count..).map(|(count, kmers)| count.min(max_count.into()) * kmers).sum();
     let (layout, solids) = (Layout::of_table(k, kmers, max_count), Solids { lists, min_count, max_count, total_count });
     let (totals, index, records) = with_width!(k, W => sort::<W>(context, &solids, layout, kmers))?;
-    let contents = Contents::Table { min_count, max_count, auto_min_count };
+    let is_in_doubt = context.options.min_count == Some(1) && !singletons.is_sure;
+    let contents = Contents::Table { min_count, max_count, auto_min_count, is_in_doubt };
     Ok(Ok(Counted {
         description: Description { format: FORMAT, k, kmers, checksum: totals.checksum, contents },
-        may_be_reads: auto_min_count == 1 && singletons == Singletons::Doubtful,
         is_thin: min_count.max(auto_min_count) > 1 && (are_singletons_true || lacks_peak),
         has_copies: times > 1,
         spectrum,

@@ -13,6 +13,8 @@ use thresh_reads::Batch;
 const WINDOW_BASES: usize = 512;
 /// No run of a sequencer has half of its bases in reads of this length.
 const SCAFFOLD_BASES: usize = 250_000;
+/// Only the longest runs of Nanopore have half of their bases in reads of this length.
+const CONTIG_BASES: usize = 30_000;
 const WORD_BASES: usize = 32;
 const MOST_WINDOWS: usize = 1000;
 /// So many bits can number the windows and their companions.
@@ -54,6 +56,7 @@ pub(super) type Companion = fn(&Window, usize) -> Vec<Vec<u8>>;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Survey {
     pub scaffold_bases: u64,
+    pub contig_bases: u64,
     /// Those of the sequences that end in low qualities.
     pub fading_bases: u64,
     /// Those with the least hashes, which are the same however the reads are spread, and how often the input has each.
@@ -103,6 +106,7 @@ impl Survey {
         for read in batch.packed_reads().filter(|read| read.len() >= least_bases) {
             let length = read.len();
             self.scaffold_bases += if length > SCAFFOLD_BASES { length as u64 } else { 0 };
+            self.contig_bases += if length > CONTIG_BASES { length as u64 } else { 0 };
             self.fading_bases += if read.low_quality_tail() > 0 { length as u64 } else { 0 };
             let spell =
                 |start, bases| Vec::from_iter((start..start + bases).map(|at| LETTERS[usize::from(read.base(at))]));
@@ -139,6 +143,7 @@ impl Survey {
 
     fn plus(mut self, more: Self) -> Self {
         self.scaffold_bases += more.scaffold_bases;
+        self.contig_bases += more.contig_bases;
         self.fading_bases += more.fading_bases;
         more.windows.into_iter().for_each(|(window, times)| self.offer(window, times));
         self

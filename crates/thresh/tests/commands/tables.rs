@@ -205,13 +205,18 @@ fn one_table_is_not_two_samples_by_way_of_groups() {
         assert_refused(&sandbox, &merge("all", sheet), &["line 2", "`again` is on line 1 too, as `a`"]);
     }
     // An earlier release named the tables only in the receipt.
-    let (mut run, mut receipt) = (sandbox.json("first/run.json"), sandbox.json("first/thresh-assembly.json"));
-    run.as_object_mut().unwrap().remove("tables");
-    let (run, files) = (run.to_string(), receipt["files"].as_array_mut().unwrap());
-    files.push(serde_json::json!({"name": "run.json", "bytes": run.len(), "crc32": crc32fast::hash(run.as_bytes())}));
-    sandbox.write("first/run.json", run);
-    sandbox.write("first/thresh-assembly.json", receipt.to_string());
-    assert_refused(&sandbox, &merge("all", "x,first\ny,second"), &["`again` is on line 1 too"]);
+    for group in ["first", "nested"] {
+        let [of_run, of_receipt] = ["run.json", "thresh-assembly.json"].map(|file| format!("{group}/{file}"));
+        let (mut run, mut receipt) = (sandbox.json(&of_run), sandbox.json(&of_receipt));
+        run.as_object_mut().unwrap().remove("tables");
+        let (run, files) = (run.to_string(), receipt["files"].as_array_mut().unwrap());
+        files.push(
+            serde_json::json!({"name": "run.json", "bytes": run.len(), "crc32": crc32fast::hash(run.as_bytes())}),
+        );
+        sandbox.write(&of_run, run);
+        sandbox.write(&of_receipt, receipt.to_string());
+        assert_refused(&sandbox, &merge("all", &format!("x,{group}\ny,second")), &["`again` is on line 1 too"]);
+    }
     // One folder may serve one sample after another.
     sandbox.run(&format!("count {SMALL} --force -o t0 1.fa"));
     sandbox.run(&merge("all", "x,first\nnext,t0"));

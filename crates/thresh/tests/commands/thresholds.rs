@@ -156,12 +156,63 @@ fn no_contig_need_be_long_for_an_assembly_to_keep_its_k_mers() {
 }
 
 #[test]
-fn what_may_be_contigs_or_contaminated_reads_keeps_its_k_mers_with_a_warning() {
+fn a_matrix_asks_for_the_threshold_of_what_may_be_contigs_or_reads() {
     let rng = &mut Rng::with_seed(11);
     let [deep, unique] = [20_000, 60_000].map(|bases| random_letters(rng, bases));
-    let fasta = reads(rng, &deep, 400, 30, 200) + &contigs(&unique, || 400);
-    assert_eq!(count(&fasta, "--min-count 1"), (1, true));
-    assert!(matches!(count(&fasta, ""), (3.., false)));
+    let contaminated = reads(rng, &deep, 400, 30, 200) + &contigs(&unique, || 400);
+    assert_eq!(count(&contaminated, "--min-count 1"), (1, true));
+    assert!(matches!(count(&contaminated, ""), (3.., false)));
+    let thin = reads(rng, &unique.repeat(2), 2000, 2, 20);
+    for fasta in [contaminated, thin, contigs(&unique, || 250)] {
+        let sandbox = Sandbox::new();
+        sandbox.write("sheet", "a,table");
+        sandbox.write("input.fa", &fasta);
+        sandbox.run("count -t 2 -k 21 --min-count 1 -o table input.fa");
+        let merge = "matrix -t 2 --samples sheet --force -o matrix";
+        assert!(sandbox.fail(merge).contains("may be of an assembly or of reads"));
+        sandbox.run(&format!("{merge} --min-count 1"));
+        assert_eq!(sandbox.json("matrix/run.json")["kmers"], sandbox.json("table/run.json")["kmers"]);
+    }
+}
+
+#[test]
+fn reads_with_qualities_are_never_in_doubt() {
+    let rng = &mut Rng::with_seed(15);
+    let [genome, foreign] = [100_000, 300_000].map(|bases| random_letters(rng, bases));
+    let contaminated = reads(rng, &genome[..20_000], 400, 30, 200) + &contigs(&foreign[..60_000], || 400);
+    for fasta in
+        [contaminated, reads(rng, &genome, 2000, 3, 20), reads(rng, &foreign, 150, 1, 300), contigs(&foreign, || 350)]
+    {
+        let sandbox = Sandbox::new();
+        let record = |letters: &str| format!("@r\n{letters}\n+\n{}\n", "I".repeat(letters.len()));
+        sandbox.write("input.fq", String::from_iter(fasta.lines().skip(1).step_by(2).map(record)));
+        sandbox.write("sheet", "a,table");
+        sandbox.run("count --nodes 2 -t 2 -k 21 --min-count 1 -o table input.fq");
+        sandbox.run("matrix -t 2 --samples sheet -o matrix");
+        assert!(sandbox.json("matrix/run.json")["samples"][0]["min_count"].as_u64() > Some(1));
+    }
+}
+
+#[test]
+fn a_polyploid_of_nearly_only_repeats_is_an_assembly() {
+    let rng = &mut Rng::with_seed(16);
+    let family = random_letters(rng, 9000);
+    let ancestor = String::from_iter((0..40).map(|_| random_letters(rng, 700) + &mutated(rng, &family, 100)));
+    for (one_in, length) in [(12, 50_000), (100, 5000)] {
+        let genome = String::from_iter((0..3).map(|_| mutated(rng, &ancestor, one_in)));
+        assert_eq!(count(&contigs(&genome, || length), "--min-count 1"), (1, false), "in contigs of {length}");
+    }
+}
+
+#[test]
+fn a_trace_of_a_contaminant_leaves_the_threshold_of_deep_reads_as_it_is() {
+    let rng = &mut Rng::with_seed(17);
+    let genome = random_letters(rng, 60_000);
+    for (depth, foreign, foreign_depth) in [(60, 54_000, 2), (40, 120_000, 1), (100, 45_000, 4)] {
+        let foreign = random_letters(rng, foreign);
+        let fasta = reads(rng, &genome, 150, depth, 300) + &reads(rng, &foreign, 150, foreign_depth, 300);
+        assert!(matches!(count(&fasta, ""), (5.., false)), "at {depth}x");
+    }
 }
 
 #[test]
@@ -177,7 +228,7 @@ fn thin_noisy_reads_without_qualities_are_no_assembly() {
 #[test]
 fn a_deep_plastid_does_not_set_the_threshold_of_a_thin_nucleus() {
     let rng = &mut Rng::with_seed(13);
-    for (nucleus, depth) in [(200_000, 40), (60_000, 40), (100_000, 300)] {
+    for (nucleus, depth) in [(200_000, 40), (100_000, 25), (200_000, 300)] {
         let [nucleus, plastid] = [nucleus, 30_000].map(|bases| random_letters(rng, bases));
         let fasta = reads(rng, &nucleus, 150, 1, 500) + &reads(rng, &plastid, 150, depth, 500);
         assert_eq!(count(&fasta, ""), (2, true), "at {depth}x");

@@ -66,6 +66,7 @@ fn config() -> Config {
         objection: None,
         resumed: None,
         input_warnings: Vec::new(),
+        input_format: Default::default(),
         threads: 1,
         memory: 0,
         send_budget: 0,

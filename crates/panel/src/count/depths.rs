@@ -1,0 +1,131 @@
+//! Tells an assembly from reads by the *depths* of some windows, each of which is the greatest count of its k-mers.
+//!
+//! No spectrum can tell: a family of repeats makes a peak as deep reads do, and most k-mers of noisy reads are singletons, as those
+//! of an assembly are. But an assembly has its genes a fixed, small number of times, whereas the depth of reads is either great or
+//! varies by chance. journal/thresholds-of-assemblies.md has the figures.
+
+use std::ops::RangeInclusive;
+
+use super::windows::CountedWindow;
+
+/// Up to this depth a window is *unique*, since it may have an allele.
+const UNIQUE_DEPTH: u64 = 2;
+const GREATEST_PLOIDY: u64 = 8;
+const POLYPLOID: RangeInclusive<u64> = UNIQUE_DEPTH + 1..=GREATEST_PLOIDY;
+/// Any further copies in a polyploid are nearly alike, and make few singletons.
+const MOST_SUBGENOMES: u64 = 4;
+/// In most assemblies, more than one window in so many has no repeat.
+const WINDOWS_PER_GENE: usize = 50;
+/// In the most repetitive, one in so many has none.
+const MOST_WINDOWS_PER_GENE: usize = 200;
+/// Of its windows up to the greatest ploidy, more than one in so many is unique. Fewer are only the thinnest of thin reads.
+const SHALLOW_PER_UNIQUE: usize = 8;
+/// More than one in so many of its unique windows has a repeat at an end of its contig.
+const UNIQUE_PER_FLANKED: usize = 50;
+
+pub(super) struct Depths(pub Vec<CountedWindow>);
+
+/// What most of the unique windows are.
+#[derive(PartialEq, Eq)]
+enum Unique {
+    /// There are too few to speak of.
+    Rare,
+    Genes,
+    /// Reads of a thin contaminant, which are unique from end to end.
+    Contaminants,
+    /// Their sequences are too short to show which.
+    Either,
+}
+
+impl Depths {
+    pub fn are_likelier_of_an_assembly(&self) -> bool {
+        self.have_a_ploidy() || matches!(self.unique(), Unique::Genes | Unique::Either)
+    }
+
+    /// Whether they leave no real doubt of that.
+    pub fn show_an_assembly(&self) -> bool {
+        let is_likely = self.have_a_ploidy() || self.unique() == Unique::Genes;
+        let is_spike = |depth| {
+            let own = self.at(depth..=depth);
+            self.are_some(own / 2) && own > self.at(1..=depth - 1).max(4 * self.at(depth + 1..=depth + 2))
+        };
+        let [long, flanked] = self.long_and_flanked();
+        is_likely && (1..=GREATEST_PLOIDY).any(|depth| self.fall_after(1..=depth))
+            || POLYPLOID.into_iter().any(is_spike)
+            || self.are_some(flanked) && 3 * flanked > long
+    }
+
+    /// Whether they leave no real doubt of reads, if those are the likelier.
+    pub fn show_reads(&self) -> bool {
+        let is_like_ploidy =
+            |depth| self.are_notable(self.at(depth..=depth)) && self.fall_after(*POLYPLOID.start()..=depth);
+        let lack_genes = !self.are_some(self.long_and_flanked()[1])
+            && !self.are_some(self.at(UNIQUE_DEPTH + 1..=MOST_SUBGENOMES) / 2);
+        // Noisy reads have little depth, but hardly any of them are as shallow as the genes of a hexaploid.
+        let are_noisy = 2 * self.at(1..=12) > self.0.len() && 20 * self.at(1..=3) < self.0.len();
+        !POLYPLOID.into_iter().any(is_like_ploidy) && (lack_genes || are_noisy || self.unique() == Unique::Contaminants)
+    }
+
+    /// Whether one ploidy is the depth of most.
+    pub fn are_mostly_equal(&self) -> bool {
+        (1..=GREATEST_PLOIDY).any(|depth| 2 * self.at(depth..=depth) > self.0.len())
+    }
+
+    /// Whether some are as shallow as the genes of an assembly.
+    pub fn have_genes(&self) -> bool {
+        self.are_some(self.at(1..=MOST_SUBGENOMES))
+    }
+
+    /// Chance does not give one depth to a third of the windows that are about as deep or less so.
+    fn have_a_ploidy(&self) -> bool {
+        POLYPLOID.into_iter().any(|depth| {
+            let is_noisy = |it: &CountedWindow| depth > MOST_SUBGENOMES && 3 * it.own.present < it.kmers;
+            let some = self.0.iter().filter(|it| it.own.greatest == depth && !is_noisy(it)).count();
+            self.are_notable(some) && 3 * some > self.at(1..=depth + 2)
+        })
+    }
+
+    /// Whether the last of these depths is the commonest of them, and commoner than the next two together.
+    fn fall_after(&self, depths: RangeInclusive<u64>) -> bool {
+        let last = *depths.end();
+        let own = self.at(last..=last);
+        self.are_some(own) && own > self.at(last + 1..=last + 2) && depths.into_iter().all(|it| self.at(it..=it) <= own)
+    }
+
+    fn unique(&self) -> Unique {
+        let is_like_reads = |&&CountedWindow { own, kmers, .. }: &&_| {
+            own.greatest > GREATEST_PLOIDY || own.greatest > UNIQUE_DEPTH && 2 * own.present < kmers
+        };
+        let (unique, [long, flanked]) = (self.at(1..=UNIQUE_DEPTH), self.long_and_flanked());
+        if !self.are_notable(unique) || SHALLOW_PER_UNIQUE * unique < self.at(1..=GREATEST_PLOIDY) {
+            Unique::Rare
+        } else if 3 * self.0.iter().filter(is_like_reads).count() < 2 * self.0.len()
+            || UNIQUE_PER_FLANKED * flanked > long
+        {
+            Unique::Genes
+        } else if 2 * long > unique {
+            Unique::Contaminants
+        } else {
+            Unique::Either
+        }
+    }
+
+    /// Counts the unique windows whose sequences have ends beyond them, and those with a repeat there.
+    fn long_and_flanked(&self) -> [usize; 2] {
+        let long = self.0.iter().filter(|it| it.own.greatest <= UNIQUE_DEPTH && it.has_ends);
+        [long.clone().count(), long.filter(|it| it.companion.greatest > GREATEST_PLOIDY).count()]
+    }
+
+    /// Counts the windows with these depths. Singletons are not looked up, so a window of only those has the count 0.
+    fn at(&self, depths: RangeInclusive<u64>) -> usize {
+        self.0.iter().filter(|it| depths.contains(&it.own.greatest.max(1))).count()
+    }
+
+    fn are_notable(&self, windows: usize) -> bool {
+        WINDOWS_PER_GENE * windows > self.0.len()
+    }
+
+    fn are_some(&self, windows: usize) -> bool {
+        MOST_WINDOWS_PER_GENE * windows > self.0.len()
+    }
+}
