@@ -12,7 +12,7 @@ import files
 import runs
 import stamps
 import verdicts
-from panel import REFUSED, Job, Panel, disowning, missing
+from panel import REFUSED, Job, Panel, disowning, merged_samples, missing
 from receipts import Origin, compressed
 from stamps import digest
 
@@ -77,8 +77,9 @@ def process(panel: Panel, job: Job, limits: list[str], log: Path) -> None:
     if scratch := panel.settings["scratch"]:
         # Another panel may have the same scratch folder, and a sample of the same name.
         arguments += ["--state-dir", f"{scratch}/thresh-{digest([os.getcwd()])}-{job.rule}-{job.sample}"]
-    reason = run_thresh(panel, job, arguments, log)
-    if not reason:
+    reason = "" if runs.is_done_by_another(panel, job) else run_thresh(panel, job, arguments, log)
+    if not reason or runs.is_done_by_another(panel, job):
+        reason = ""
         runs.forget_refusal(job)
     # Reads that are gone say nothing against the sample's table.
     elif not missing(job):
@@ -92,7 +93,7 @@ def withdraw_matrix_with(sample: str) -> bool:
     """A refused sample is in no matrix, though this run may not merge. The matrix is not deleted, since its tables may be gone."""
     files.ensure_own_links(WITHDRAWN.parent)
     with suppress(FileNotFoundError):
-        if any(it["name"] == sample for it in json.loads(WITHDRAWN.with_name("run.json").read_bytes())["samples"]):
+        if sample in merged_samples():
             WITHDRAWN.with_suffix("").replace(WITHDRAWN)
             return True
     return False

@@ -119,9 +119,16 @@ def missing(job: Job) -> list[str]:
     return [it for it in job.reads if not os.path.exists(it)]
 
 
+def merged_samples() -> set[str]:
+    """Those of the present matrix, if there is one."""
+    if not Path("matrix/kmers.table").exists() or not Path("matrix/run.json").exists():
+        return set()
+    return {it["name"] for it in json.loads(Path("matrix/run.json").read_bytes())["samples"]}
+
+
 def refusals(job: Job) -> list[Path]:
     """The files which say that thresh has refused a job in this folder."""
-    return [it for it in (job.folder / REFUSED, upgrade.refusal(job.folder)) if it and it.is_file()]
+    return [it for it in (job.folder / REFUSED, upgrade.refusal(job.rule, job.folder)) if it and it.is_file()]
 
 
 def disowning(job: Job) -> str:

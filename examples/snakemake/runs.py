@@ -7,7 +7,7 @@ from pathlib import Path
 
 import files
 import stamps
-from panel import Job, Panel, missing, refusals
+from panel import Job, Panel, merged_samples, missing, refusals
 from sheet import Sample, read_sheet
 
 FOLDERS = ("assemblies", "tables", "matrix", "report", "plans", "stamps", "logs/plan", "logs/assemble", "logs/count")
@@ -43,11 +43,24 @@ def load(run: str) -> Panel:
 
 def is_outdated(panel: Panel, rule: str, sample: str) -> bool:
     """Whether a later run wants something else of this job. Slurm still starts the jobs of a run that has died."""
-    latest = _read(Path(panel.run).with_name(LATEST))
+    latest = _latest(panel)
     if sample in panel.samples:
-        return sample not in latest.samples or latest.job(rule, sample) != panel.job(rule, sample)
+        return sample in latest.samples and latest.job(rule, sample) != panel.job(rule, sample)
+    if latest.run == panel.run:
+        return False
     # A merge goes by the outcomes of its own run, so it would also leave out a sample that has been mended since.
-    return latest.run != panel.run and latest.merge(latest.columns()) != panel.merge(panel.columns())
+    columns = panel.columns()
+    would_drop = rule == "merge" and bool(merged_samples() & panel.samples.keys() - set(columns))
+    return would_drop or latest.merge(latest.columns()) != panel.merge(columns)
+
+
+def is_done_by_another(panel: Panel, job: Job) -> bool:
+    """Whether a later run has done this job, perhaps with mended settings."""
+    return _latest(panel).run != panel.run and not panel.is_due(job)
+
+
+def _latest(panel: Panel) -> Panel:
+    return _read(Path(panel.run).with_name(LATEST))
 
 
 def _read(path: Path) -> Panel:

@@ -467,6 +467,7 @@ not in this repository, since the tests have taken their place.
 - [A plasmid is spliced into the chromosome (open in part)](plasmid-is-spliced-into-the-chromosome.md)
 - [A plasmid was taken for the errors of a deeper relative](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
 - [Half of a noisy plasmid of a few copies was in no file](plasmid-of-a-few-copies-is-in-no-file.md)
+- [The assembly of a repetitive polyploid passed for reads](polyploid-assembly-in-long-contigs-passes-for-reads.md)
 - [`check` rejects a result that its job has made again](power-cut-after-success-makes-check-reject-the-result.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
@@ -670,6 +671,7 @@ not in this repository, since the tests have taken their place.
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
 - [Three copies became two while a sound host stood by](three-copies-become-two-while-a-sound-host-stands-by.md)
 - [The times of the faults in `run.json` could go backwards](times-of-faults-go-backwards.md)
+- [A trace of a contaminant kept the errors of deep reads](trace-of-a-contaminant-keeps-the-errors-of-deep-reads.md)
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
 - [Thin contigs were called contamination, and overruled the true size](true-size-is-overruled-by-thin-contigs.md)

@@ -77,12 +77,10 @@ class Runs(unittest.TestCase):
     def test_a_job_that_a_dead_run_has_left_queued_replaces_nothing_of_a_later_run(self):
         box = self.panel("a", "b", "c")
         box.write_sheet("ab")
-        box.hook("matrix.before", "cp -r .snakemake/thresh/*/ .snakemake/dead; ls -d .snakemake/thresh/*/ > run; exit 143")
-        self.expect("-- matrix", 1)
-        box.shell("mv .snakemake/dead $(cat run)")
+        job = self.die_before("matrix", "-- matrix")
         box.write_sheet("ac")
         self.expect("-- matrix", 0, "tables/c matrix")
-        box.shell(f"{sys.executable} {SNAKEFILE.with_name('job.py')} $(cat run) merge - 1 1000 late.log 2> late.txt || true")
+        box.shell(f"{job} merge - 1 1000 late.log 2> late.txt || true")
         self.assertEqual(box.columns(), ["a", "c"])
         self.assertIn("a later run", box.read("late.txt"))
 
@@ -103,6 +101,47 @@ class Runs(unittest.TestCase):
         self.assertEqual(box.columns(), ["a"])
         self.expect("-- matrix", 0, "assemblies/b matrix")
         self.expect("genome_size=5k -- matrix", 0, "")
+
+    def test_a_finished_run_of_release_4d8eec97_has_left_its_refusals_only_in_the_logs(self):
+        box = self.panel("a", "b")
+        box.shell("mkdir -p assemblies/b {logs,stamps}/assemble; echo {} | tee stamps/assemble/{a,b}.json > /dev/null")
+        box.shell("echo 'error: the mates are cut' | tee logs/assemble/{a,b}.log > /dev/null")
+        box.hook("assemblies-b.before", "echo error: again >&2; exit 1")
+        self.expect("-- matrix", 1, "assemblies/b tables/a tables/b matrix")
+        self.assertEqual(box.columns(), ["a"])
+        self.expect("-- matrix", 0, "assemblies/b matrix")
+        self.expect("genome_size=5k -- matrix", 0, "")
+
+    def die_before(self, job, words):
+        """Ends a run at this job, and keeps its folder as a killed one would. Gives the command that starts a job of it."""
+        self.box.hook(f"{job}.before", "cp -r .snakemake/thresh/*/ .snakemake/dead; ls -d .snakemake/thresh/*/ > run; exit 143")
+        self.expect(words, 1)
+        self.box.shell("mv .snakemake/dead $(cat run)")
+        return f"{sys.executable} {SNAKEFILE.with_name('job.py')} $(sed 's,/$,,' run)"
+
+    def test_a_job_of_a_dead_run_is_not_refused_for_its_old_settings(self):
+        box = self.panel("a")
+        box.shell("touch file")
+        job = self.die_before("tables-a", "scratch=file -- matrix")
+        self.expect("-- matrix", 0, "tables/a matrix")
+        box.shell(f"mkdir -p $(cat run)/count; {job} count a 1 1000 late.log || true; test -e matrix/kmers.table")
+        self.expect("-- matrix", 0, "")
+
+    def test_a_merge_of_a_dead_run_drops_no_sample_whose_reads_have_changed_since(self):
+        box = self.panel("a", "b")
+        job = self.die_before("matrix", "-- matrix")
+        self.expect("-- matrix", 0, "matrix")
+        box.simulate("b", 9)
+        box.shell(f"{job} merge - 1 1000 late.log 2> late.txt || true")
+        self.assertEqual(box.columns(), ["a", "b"])
+
+    def test_a_run_goes_on_beside_a_later_one_that_has_other_samples(self):
+        box = self.panel("a", "b")
+        box.write_sheet("a")
+        job = self.die_before("tables-a", "-- tables")
+        box.write_sheet("b")
+        self.expect("-- tables", 0, "tables/b")
+        box.shell(f"mkdir -p $(cat run)/count; {job} count a 1 1000 late.log; test -e tables/a/kmers.kmc_suf")
 
     def test_a_refused_sample_is_tried_again_though_another_job_was_killed(self):
         box = self.panel("a", "b")
