@@ -35,6 +35,8 @@ pub struct JobSpec {
     pub peers: Vec<String>,
     /// Each node names its own inputs, and the job needs them all. Otherwise all nodes name the same.
     pub own_inputs: bool,
+    /// Whether sources that share reads are counted, and not refused.
+    pub allows_overlaps: bool,
     /// Stay up for lookups once the contigs are published.
     pub serve: bool,
     /// Leave the contigs in parts, spread over the hosts.

@@ -319,6 +319,11 @@ impl Declared {
         }
     }
 
+    /// Whether it is BAM or CRAM. The records of `4d8eec97` do not say.
+    pub(crate) fn has_alignments(&self) -> bool {
+        self.identities.iter().any(|it| it.has_alignments)
+    }
+
     /// Whether it is the stream of a pipe that a node of `--peers` reads.
     pub(crate) fn is_pipe_of_peer(&self) -> bool {
         self.kind == SourceKind::Stream && self.name.contains(BEFORE_READER)

@@ -104,6 +104,7 @@ pub fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
         task: job.task.clone(),
         peers,
         own_inputs: cluster.peers.is_some(),
+        allows_overlaps: cluster.allow_overlaps,
         serve: cluster.serve,
         parts: cluster.parts,
         most_copies: cluster.copies.into(),

@@ -179,6 +179,12 @@ pub struct Cluster {
     #[arg(long)]
     pub use_saved_pipes: bool,
 
+    // It spares one pass over the saved reads; that gain was not measured. It is off because reads that count twice make their
+    // errors look true. Turn it on only if the inputs are meant to overlap. See journal/knowing-a-source-by-its-reads.md.
+    /// Count inputs that share reads, such as a file and a subsample of it, and do not refuse them
+    #[arg(long)]
+    pub allow_overlaps: bool,
+
     /// A name that no other job has, such as the sample's. --peers needs one
     #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME", value_parser = NonEmptyStringValueParser::new())]
     pub job_name: Option<String>,

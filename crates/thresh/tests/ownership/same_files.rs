@@ -285,23 +285,40 @@ fn a_shuffled_part_of_another_hosts_file_is_refused_and_another_deep_lane_is_not
 }
 
 #[test]
-fn a_part_of_a_file_that_the_same_command_names_draws_a_warning_and_another_lane_does_not() {
+fn files_of_one_command_that_share_reads_are_refused_unless_that_is_allowed() {
     let (sandbox, whole) = (Sandbox::new(), reads(1));
     let mut records = Vec::from_iter(whole.as_bytes().chunks(whole.len() / 2500));
-    fastrand::Rng::with_seed(1).shuffle(&mut records);
     sandbox.write("all.fq", &whole);
+    sandbox.write("head.fq", records[..1000].concat());
+    sandbox.write("joined.fq", [reads(2).as_bytes(), &records[1000..1100].concat(), reads(3).as_bytes()].concat());
+    fastrand::Rng::with_seed(1).shuffle(&mut records);
     sandbox.write("part.fq", records[..1000].concat());
     sandbox.write("rest.fq", records[1000..].concat());
     for (command, options) in [("assemble", EXACT), ("count", "-k 21 -t 2")] {
-        let is_warned_of = |first: &str| {
-            let args = format!("{command} {options} -o {command}-{first} {first}.fq part.fq");
-            assert!(sandbox.start_logged(&args, "said").0.wait().unwrap().success());
-            let said = sandbox.read("said");
-            fs::remove_file(sandbox.path("said")).unwrap();
-            said.lines().any(|it| it.contains("part.fq") && it.contains("seems to be a part of"))
-        };
-        assert_eq!(["all", "rest"].map(is_warned_of), [true, false], "{command}");
+        for (other, count) in [("head", 3500), ("part", 3500), ("joined", 7600)] {
+            let args = format!("{command} {options} -o {command}-{other} all.fq {other}.fq");
+            assert_fails(&sandbox, &args, "would count twice");
+            sandbox.run(&format!("{args} --allow-overlaps"));
+            assert_eq!(sandbox.json(&format!("{command}-{other}/run.json"))["reads"], count);
+        }
+        sandbox.run(&format!("{command} {options} -o {command} rest.fq part.fq"));
     }
+}
+
+#[test]
+fn a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out() {
+    let sandbox = Sandbox::new();
+    sandbox.write("all.fq", reads(1) + &reads(2));
+    sandbox.write("lane.fq", reads(2));
+    assert_fails(&sandbox, &format!("assemble {EXACT} -o out all.fq lane.fq"), "leave one of them out");
+    sandbox.run(&format!("assemble {EXACT} -o out all.fq"));
+    assert_eq!(sandbox.json("out/run.json")["reads"], 5000);
+}
+
+#[test]
+fn files_of_two_hosts_that_end_with_the_same_lane_are_refused() {
+    let complaint = Hosts::assemble([1, 2].map(|seed| reads(seed) + &reads(3)).each_ref().map(String::as_bytes));
+    assert!(complaint.unwrap_err().contains("would count twice"));
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod reconcile;
 mod repeats;
 mod rereading;
 mod restore;
+mod rows;
 mod slow_partners;
 mod streams;
 mod whole;
@@ -149,7 +150,7 @@ impl Ingest<'_> {
                 let seen = complete().filter(|(_, it)| it.is_seen_by(team.rank()));
                 self.compared_files.lock().extend(seen.filter_map(|(source, it)| read_lane(source, it, &reconciled)));
                 if is_complete && ambiguity.is_none() {
-                    self.refuse_repeated_pipes(&sources, &replicas, &reconciled)?;
+                    self.refuse_shared_reads(&sources, &replicas, &reconciled)?;
                     self.manifest.sealed.send_replace(Some(reconciled.totals.checksums.clone()));
                     let pairs_nothing = self.config.spec.options.single;
                     let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);

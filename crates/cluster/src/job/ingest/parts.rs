@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::Result;
-use thresh_reads::PackedRead;
+use thresh_reads::{Batch, PackedRead};
 
 use super::Ingest;
-use super::repeats::{Couple, digest_of, is_of_one_host};
+use super::repeats::{Couple, digest_of};
 use crate::source::{Source, SourceId};
 use crate::store::Replica;
 
@@ -29,12 +29,19 @@ type Probes = BTreeMap<SourceId, Vec<(u64, u64)>>;
 type Counts = BTreeMap<[SourceId; 2], Vec<u8>>;
 
 impl Ingest<'_> {
-    /// Gives some sources, each with a part of it. If any two such are not of one host, those are among them. The whole team must call this.
-    pub(super) fn find_parts<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Vec<Couple<'a>>> {
-        let compared = sources.iter().filter(|&a| sources.iter().any(|b| are_compared([a, b])));
+    /// Gives a source and a part of it, as a couple that `is_wanted`. Otherwise it has shown `visit` every batch that such a couple has.
+    /// The whole team must call this.
+    pub(super) fn find_part<'a>(
+        &self,
+        sources: &'a [Source],
+        share: &[&Replica],
+        is_wanted: impl Fn(Couple) -> bool,
+        visit: impl Fn(SourceId, &Batch) + Sync,
+    ) -> Result<Option<Couple<'a>>> {
+        let compared = sources.iter().filter(|&a| sources.iter().any(|b| is_wanted([a, b])));
         let compared = BTreeMap::from_iter(compared.map(|it| (it.id, it)));
         if compared.is_empty() {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let probes = self.probes(share)?;
         let mut by_digest = Vec::new();
@@ -47,11 +54,11 @@ impl Ingest<'_> {
         let mut starts = FixedBitSet::with_capacity(1 << START_BITS);
         by_digest.iter().for_each(|it| starts.insert((it.0 >> (u64::BITS - START_BITS)) as usize));
 
-        let mut all = Vec::new();
         for searched in Vec::from_iter(compared.keys().copied()).chunks(COUPLES_AT_ONCE.div_ceil(compared.len())) {
             let counts = Mutex::new(Counts::new());
             let is_searched = |it: &Replica| searched.contains(&it.version.id.source);
             self.read_back(share, is_searched, |id, batch| {
+                visit(id.source, batch);
                 let digests =
                     batch.packed_reads().filter(|read| starts.contains(start_of(read) as usize)).map(probe_of);
                 let mut found = Vec::from_iter(digests.filter(|&it| from(it).first().is_some_and(|next| next.0 == it)));
@@ -67,12 +74,12 @@ impl Ingest<'_> {
             })?;
             let counts = self.member.team.all_reduce(counts.into_inner(), add_counts)?;
             let parts = counts.iter().filter(|(_, counts)| shows_part(counts));
-            let parts = parts.filter_map(|([whole, part], _)| Some([*compared.get(whole)?, *compared.get(part)?]));
-            all.extend(parts.filter(|&couple| are_compared(couple)));
-            all.sort_by_key(|couple| (is_of_one_host(couple), couple[1].id));
-            all.dedup_by_key(|couple| couple[1].id);
+            let mut parts = parts.filter_map(|([whole, part], _)| Some([*compared.get(whole)?, *compared.get(part)?]));
+            if let Some(couple) = parts.find(|&couple| is_wanted(couple)) {
+                return Ok(Some(couple));
+            }
         }
-        Ok(all)
+        Ok(None)
     }
 
     fn probes(&self, share: &[&Replica]) -> Result<Probes> {
@@ -89,12 +96,6 @@ impl Ingest<'_> {
         })?;
         self.member.team.all_reduce(own.into_iter().fold(Probes::new(), add_probes), add_probes)
     }
-}
-
-/// What a client submits is compared with no file.
-fn are_compared(couple: Couple) -> bool {
-    let are_files = couple.iter().all(|it| !it.declared.identities.is_empty());
-    couple[0].id != couple[1].id && (are_files || couple.iter().any(|it| it.declared.is_pipe_of_peer()))
 }
 
 fn start_of(read: &PackedRead) -> u64 {

@@ -1,12 +1,12 @@
-//! Finds sources that repeat each other by their saved reads, where [their first records](crate::duplicates) could not be compared.
+//! Finds sources that share reads by their saved batches, where [their first records](crate::duplicates) have not shown it.
 //!
-//! That is so if one of the two is BAM, CRAM or a pipe of `--peers`. Batches have no names, so there are two other signs:
+//! Any source may be [a part of another](super::parts), or have [a stretch in common](super::rows) with it. BAM, CRAM and a pipe of
+//! `--peers` show no first records, and batches have no names, so for those there are two more signs:
 //!
 //! - One has the very same reads as the other, or as its first or second mates, in any order.
 //! - One has the first reads of the other in a row, anywhere. So it may have been added to, or be several files in one.
 //!
-//! Any source may also be [a part of another](super::parts). As always, two files that are named on one host count twice with a
-//! warning. Any others are refused.
+//! As always, two copies that are named on one host count twice with a warning. Any others are refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,12 +16,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Ingest;
 use super::reconcile::Reconciled;
+use super::rows::RowSample;
 use crate::protocol::job_state::Outcome;
 use crate::source::{BatchId, Source, SourceId};
 use crate::store::Replica;
 
 /// Not even amplicons have so many distinct reads in the same order by chance.
-const ROW_READS: usize = 16;
+pub(super) const ROW_READS: usize = 16;
 
 /// The first 32 bases of each of some reads in a row.
 type Row = [u64; ROW_READS];
@@ -29,83 +30,87 @@ type Row = [u64; ROW_READS];
 /// A measure of reads that adds up: over all those of a source, over its first mates, and over its second mates.
 type Sums = [u64; 3];
 
-/// A source whose first records were not compared, and another.
+/// Two sources that may share reads.
 pub(super) type Couple<'a> = [&'a Source; 2];
 
 impl Ingest<'_> {
     /// The whole team must call this, once all sources are complete.
-    pub(super) fn refuse_repeated_pipes(
+    pub(super) fn refuse_shared_reads(
         &self,
         sources: &[Source],
         replicas: &[Replica],
         reconciled: &Reconciled,
     ) -> Result<()> {
+        if self.config.spec.allows_overlaps || !couples(sources).any(are_compared) {
+            return Ok(());
+        }
         let share =
             Vec::from_iter(replicas.iter().filter(|it| reconciled.to_scan.binary_search(&it.version.id).is_ok()));
-        let (copies, equal): (Vec<_>, Vec<_>) =
-            self.equal_sources(sources, &share)?.into_iter().partition(is_of_one_host);
-        let repeated = if equal.is_empty() { self.overlapping_sources(sources, &share)? } else { equal };
-        let repeated = if repeated.is_empty() { self.find_parts(sources, &share)? } else { repeated };
-        let (parts, repeated): (Vec<_>, Vec<_>) = repeated.into_iter().partition(is_of_one_host);
-        if let Some([first, second]) = repeated.first() {
-            return Err(self.reporter.fail(Outcome::Refused(format!(
-                "{first} and {second} have brought the same reads, which would count twice; give those on one host only, and remove the \
-                 state folder on every host"
-            ))));
+        let digests = self.digests_of_likely_copies(sources, &share)?;
+        let is_copy = |couple: Couple| is_of_one_host(couple) && are_equal(&digests, couple);
+        let is_wanted = |couple: Couple| are_compared(couple) && !is_copy(couple);
+        let rows = RowSample::new(reconciled.totals.summary.reads);
+        let mut found = couples(sources).find(|&it| are_equal(&digests, it) && is_wanted(it));
+        if found.is_none() {
+            found = self.overlapping_sources(sources, &share)?;
         }
-        if self.member.rank() == 0 {
-            if let Some([first, second]) = copies.first() {
-                tracing::warn!("{first} seems to be a copy of {second}; both are counted");
-            }
-            let is_known = |it: &Couple| begin_alike(it) || copies.iter().flatten().any(|copy| copy.id == it[1].id);
-            for [whole, part] in parts.into_iter().filter(|it| !is_known(it)) {
-                tracing::warn!("{part} seems to be a part of {whole}; both are counted");
-            }
+        if found.is_none() {
+            found = self.find_part(sources, &share, is_wanted, |source, batch| rows.add(source, batch))?;
+        }
+        if found.is_none() {
+            found = rows.find_couple(&self.member.team, sources, is_wanted)?;
+        }
+        if let Some(couple @ [first, second]) = found {
+            let complaint = |remedy| {
+                format!(
+                    "{first} and {second} have brought the same reads, which would count twice; {remedy}. To count both, \
+                     add --allow-overlaps"
+                )
+            };
+            return Err(self.reporter.fail(match is_of_one_host(couple) {
+                true => self.updates.outcome_of_bad_input(complaint("leave one of them out")),
+                false => Outcome::Refused(complaint("give those on one host only, and remove the state folder on every host")),
+            }));
+        }
+        let copy = couples(sources).find(|&it| shows_no_start(it) && are_compared(it) && is_copy(it));
+        if let Some([first, second]) = copy.filter(|_| self.member.rank() == 0) {
+            tracing::warn!("{first} seems to be a copy of {second}; both are counted");
         }
         Ok(())
     }
 
-    /// Gives the couples with the first sign. Only sources with equally many reads are read back for that.
-    fn equal_sources<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Vec<Couple<'a>>> {
-        if couples(sources).next().is_none() {
-            return Ok(Vec::new());
-        }
+    /// Reads back the sources that have equally many reads as another, unless their first records tell the two apart.
+    fn digests_of_likely_copies(&self, sources: &[Source], share: &[&Replica]) -> Result<BTreeMap<SourceId, Sums>> {
         let reads = |it: &&Replica| (it.version.id.source, [it.summary.reads, it.summary.pairs, it.summary.pairs]);
-        let alike = self.with_equal_sums(couples(sources), share.iter().map(reads).collect())?;
-        if alike.is_empty() {
-            return Ok(alike);
+        let reads = self.add_up(share.iter().map(reads).collect())?;
+        let is_likely = |&it: &Couple| are_compared(it) && (shows_no_start(it) || begin_alike(it)) && are_equal(&reads, it);
+        let mut suspects = BTreeSet::new();
+        couples(sources).filter(is_likely).for_each(|[first, _]| _ = suspects.insert(first.id));
+        if suspects.is_empty() {
+            return Ok(BTreeMap::new());
         }
-        let suspects = BTreeSet::from_iter(alike.iter().flatten().map(|it| it.id));
-        let digests = self.measure(share, |it| suspects.contains(&it.version.id.source), digests_of_reads)?;
-        self.with_equal_sums(alike.into_iter(), digests)
+        self.add_up(self.measure(share, |it| suspects.contains(&it.version.id.source), digests_of_reads)?)
     }
 
-    /// Adds up each member's `terms`. Gives the couples of which one's whole sum is any of the other's, and not 0.
-    fn with_equal_sums<'a>(
-        &self,
-        couples: impl Iterator<Item = Couple<'a>>,
-        terms: Vec<(SourceId, Sums)>,
-    ) -> Result<Vec<Couple<'a>>> {
+    /// Adds up the `terms` of all members.
+    fn add_up(&self, terms: Vec<(SourceId, Sums)>) -> Result<BTreeMap<SourceId, Sums>> {
         let add = |mut sums: BTreeMap<SourceId, Sums>, (source, terms): (SourceId, Sums)| {
             let own = sums.entry(source).or_default();
             own.iter_mut().zip(terms).for_each(|(sum, term)| *sum = sum.wrapping_add(term));
             sums
         };
         let own = terms.into_iter().fold(BTreeMap::new(), add);
-        let sums = self.member.team.all_reduce(own, |sums, other| other.into_iter().fold(sums, add))?;
-        let are_equal = |couple: &Couple| match couple.map(|it| sums.get(&it.id).filter(|sums| sums[0] != 0)) {
-            [Some(a), Some(b)] => a.contains(&b[0]) || b.contains(&a[0]),
-            _ => false,
-        };
-        Ok(couples.filter(are_equal).collect())
+        self.member.team.all_reduce(own, |sums, other| other.into_iter().fold(sums, add))
     }
 
-    /// Gives the couples with the second sign, but for those of one host.
-    fn overlapping_sources<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Vec<Couple<'a>>> {
-        let (team, apart) = (&self.member.team, || couples(sources).filter(|it| !is_of_one_host(it)));
-        let searched = BTreeSet::from_iter(apart().flatten().map(|it| it.id));
+    /// Gives a couple with the second sign that is not of one host.
+    fn overlapping_sources<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Option<Couple<'a>>> {
+        let team = &self.member.team;
+        let apart = || couples(sources).filter(|&it| shows_no_start(it) && are_compared(it) && !is_of_one_host(it));
+        let mut searched = BTreeSet::new();
+        apart().for_each(|[first, _]| _ = searched.insert(first.id));
         if searched.is_empty() {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let earlier = |mut firsts: BTreeMap<SourceId, u64>, (source, ordinal): (SourceId, u64)| {
             firsts.entry(source).and_modify(|first| *first = ordinal.min(*first)).or_insert(ordinal);
@@ -127,7 +132,7 @@ impl Ingest<'_> {
             own.into_iter().flat_map(|(source, begun)| begun.into_iter().map(move |it| [source, it])),
         );
         let found = team.all_reduce(own, |a, b| &a | &b)?;
-        Ok(apart().filter(|[a, b]| found.contains(&[a.id, b.id]) || found.contains(&[b.id, a.id])).collect())
+        Ok(apart().find(|[a, b]| found.contains(&[a.id, b.id])))
     }
 
     /// Reads some of this member's share back, and gives a measure of each batch with its source.
@@ -156,25 +161,36 @@ impl Ingest<'_> {
     }
 }
 
+/// Every two sources, in both orders.
 fn couples(sources: &[Source]) -> impl Iterator<Item = Couple<'_>> {
-    let is_pipe = |it: &Source| it.declared.is_pipe_of_peer();
-    let uncompared =
-        sources.iter().filter(move |it| is_pipe(it) || it.declared.identities.iter().any(|it| it.has_alignments));
-    uncompared.flat_map(move |first| {
-        // What a client submits is compared with no file.
-        let is_other = move |it: &&Source| it.id != first.id && (is_pipe(first) || is_pipe(it) || !it.is_stream());
-        sources.iter().filter(is_other).map(move |second| [first, second])
-    })
+    sources.iter().flat_map(move |first| sources.iter().map(move |second| [first, second]))
 }
 
-/// Such files have drawn a warning at the start.
-fn begin_alike([first, second]: &Couple) -> bool {
+/// What a client submits is compared with no file.
+fn are_compared(couple: Couple) -> bool {
+    let are_files = couple.iter().all(|it| !it.declared.identities.is_empty());
+    couple[0].id != couple[1].id && (are_files || couple.iter().any(|it| it.declared.is_pipe_of_peer()))
+}
+
+fn shows_no_start(couple: Couple) -> bool {
+    couple.iter().any(|it| it.declared.is_pipe_of_peer() || it.declared.has_alignments())
+}
+
+fn begin_alike([first, second]: Couple) -> bool {
     first.declared.identities.iter().any(|a| second.declared.identities.iter().any(|b| a.start == b.start))
 }
 
-pub(super) fn is_of_one_host(couple: &Couple) -> bool {
+fn is_of_one_host(couple: Couple) -> bool {
     let [first, second] = couple.map(|it| it.declared.identities.first().map(|file| file.host));
     first.is_some() && first == second
+}
+
+/// Whether one's whole sum is any of the other's, and not 0.
+fn are_equal(sums: &BTreeMap<SourceId, Sums>, couple: Couple) -> bool {
+    match couple.map(|it| sums.get(&it.id).filter(|sums| sums[0] != 0)) {
+        [Some(a), Some(b)] => a.contains(&b[0]) || b.contains(&a[0]),
+        _ => false,
+    }
 }
 
 pub(super) fn digest_of(read: PackedRead) -> u64 {
