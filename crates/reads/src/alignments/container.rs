@@ -20,6 +20,16 @@ const COMPRESSION_HEADER: u8 = 1;
 const SLICE_HEADER: u8 = 2;
 const NO_CHECKSUM: [u8; 16] = [0; 16];
 
+/// What the header of a slice offers to verify the reference by.
+#[derive(Clone, Copy)]
+pub enum Checksum {
+    None,
+    /// The MD5 of its part of the reference, which the decoder compares.
+    OfReference,
+    /// The sum of the CRC-32 of each read's bases. htsjdk writes that, as the tag `BD`.
+    OfReads(u32),
+}
+
 /// What the header of a container says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Header {
@@ -56,13 +66,13 @@ impl Header {
         self.own_bytes + self.block_bytes
     }
 
-    /// Reads the container that begins with this header. Also tells of each slice whether it has a checksum of its part of the reference.
-    pub fn read(self, mut bytes: impl Read) -> io::Result<(Container, Vec<bool>)> {
+    /// Reads the container that begins with this header. Also gives the checksum of each slice.
+    pub fn read(self, mut bytes: impl Read) -> io::Result<(Container, Vec<Checksum>)> {
         let mut whole = vec![0; self.bytes() as usize];
         bytes.read_exact(&mut whole)?;
         let damaged = || io::Error::new(io::ErrorKind::InvalidData, "a block is malformed or fails its checksum");
         let (mut rest, mut blocks) = (&whole[self.own_bytes as usize..], Vec::with_capacity(whole.len() + 1024));
-        let (mut slices, mut have_checksums, mut count) = (Vec::new(), Vec::new(), 0);
+        let (mut slices, mut checksums, mut count) = (Vec::new(), Vec::new(), 0);
         while !rest.is_empty() {
             let mut block = Block::take(&mut rest).ok_or_else(damaged)?;
             match (block.method, block.kind) {
@@ -75,7 +85,7 @@ impl Header {
                     if let Some(header) = with_span(&block.data).filter(|_| method == RAW) {
                         (block.decoded_bytes, block.data) = (header.len(), header.into());
                     }
-                    have_checksums.push(method == RAW && has_checksum(&block.data));
+                    checksums.push(if method == RAW { checksum_in(&block.data) } else { Checksum::None });
                 }
                 (NAME_TOKENS, _) if block.decoded_bytes > 0 => {
                     block.data = without_copied_widths(&block.data).ok_or_else(damaged)?.into();
@@ -96,7 +106,7 @@ impl Header {
         drop(whole);
         let mut container = Container::default();
         noodles_cram::io::Reader::new(header.chain(&blocks[..])).read_container(&mut container)?;
-        Ok((container, have_checksums))
+        Ok((container, checksums))
     }
 }
 
@@ -147,8 +157,14 @@ fn from_checksum(mut header: &[u8]) -> Option<&[u8]> {
     (sequence? <= i32::MAX as u64 && header.len() >= NO_CHECKSUM.len()).then_some(header)
 }
 
-fn has_checksum(header: &[u8]) -> bool {
-    from_checksum(header).is_some_and(|rest| !rest.starts_with(&NO_CHECKSUM))
+fn checksum_in(header: &[u8]) -> Checksum {
+    /// Its name, and that it is an array of four bytes.
+    const TAG: &[u8] = b"BDBc\x04\0\0\0";
+    if from_checksum(header).is_some_and(|rest| !rest.starts_with(&NO_CHECKSUM)) {
+        return Checksum::OfReference;
+    }
+    let sum = header.windows(TAG.len() + 4).find_map(|it| it.strip_prefix(TAG)?.try_into().ok());
+    sum.map_or(Checksum::None, |sum| Checksum::OfReads(u32::from_le_bytes(sum)))
 }
 
 /// Rewords the header of a slice that spans no base of its sequence, as one of unmapped reads with places does. The decoder
@@ -256,7 +272,7 @@ mod tests {
                 Vec::from_iter((0..random.usize(..40)).map(|_| random.u8(..) & [0xff, 0xc7][random.usize(..2)]));
             drop((
                 with_all_series(&bytes),
-                has_checksum(&bytes),
+                checksum_in(&bytes),
                 with_span(&bytes),
                 without_idle_packing(&bytes),
                 without_copied_widths(&bytes),

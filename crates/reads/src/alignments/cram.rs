@@ -16,9 +16,9 @@ use noodles_sam::header::record::value::map::ReferenceSequence;
 use noodles_sam::{self as sam, alignment::Record as _};
 use parking_lot::{Condvar, Mutex};
 
-use super::container::{EMPTY_BLOCK, Header, MOST_HEADER_BYTES};
+use super::container::{Checksum, EMPTY_BLOCK, Header, MOST_HEADER_BYTES};
 use super::records::{Record, Records};
-use super::reference::{Dictionary, PADDING, Reference};
+use super::reference::{Dictionary, PADDING, Reference, other_bases};
 use super::{Positioned, misfit, search};
 use crate::error::{AlignmentError, Cause};
 use crate::limits;
@@ -157,19 +157,19 @@ impl Cram {
     /// The decoder panics at some things that it does not expect, in sound files too.
     fn decode(&self, header: Header, bytes: impl Read, records: &mut Records) -> io::Result<()> {
         let _turn = self.turns.take();
-        let (container, have_checksums) = header.read(bytes)?;
+        let (container, checksums) = header.read(bytes)?;
         IS_DECODING.set(true);
-        let outcome = catch_unwind(AssertUnwindSafe(|| self.decode_slices(&container, &have_checksums, records)));
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.decode_slices(&container, &checksums, records)));
         IS_DECODING.set(false);
         outcome.unwrap_or_else(|_| Err(unsupported("CRAM with a feature that its decoder lacks")))
     }
 
-    fn decode_slices(&self, container: &Container, have_checksums: &[bool], records: &mut Records) -> io::Result<()> {
+    fn decode_slices(&self, container: &Container, checksums: &[Checksum], records: &mut Records) -> io::Result<()> {
         let (compression, mut letters, mut scores) = (container.compression_header()?, Vec::new(), Vec::new());
         // The library has no other way to say this, and asks for the sequences of a slice that spans several in any case.
         let needs_none = format!("{compression:?}").contains("external_reference_sequence_is_required: false");
         let reference = if needs_none { &self.blank_reference } else { &self.reference };
-        for (slice, &has_checksum) in container.slices().zip(have_checksums) {
+        for (slice, &checksum) in container.slices().zip(checksums) {
             let slice = slice?;
             let (core, mut external) = slice.decode_blocks()?;
             if needs_none {
@@ -187,16 +187,23 @@ impl Cram {
                 name.iter().all(u8::is_ascii_digit)
                     && !external.iter().any(|(_, block)| block.as_ptr_range().contains(&name.as_ptr()))
             };
-            let header = &self.dictionary.header;
+            let (header, mut needs_sum, mut sum) = (&self.dictionary.header, false, 0_u32);
             reference.with(|sequences, numbers| {
                 let all = slice.records(sequences.clone(), header, &compression, &core, &external)?;
                 for record in placed_in(&all, header, numbers)? {
                     let (flags, sequence) = (record.flags()?, record.reference_sequence_id(header).transpose()?);
-                    if !(needs_none || has_checksum || flags.is_unmapped()) {
-                        sequence.map_or(Ok(()), |number| self.dictionary.ensure_md5(number))?;
-                    }
                     letters.clear();
                     letters.extend(record.sequence().iter());
+                    if let Some(number) = sequence.filter(|_| !needs_none && !flags.is_unmapped()) {
+                        match checksum {
+                            Checksum::None => self.dictionary.ensure_md5(number)?,
+                            Checksum::OfReference => {}
+                            Checksum::OfReads(_) => needs_sum |= self.dictionary.md5s[number].is_none(),
+                        }
+                    }
+                    if matches!(checksum, Checksum::OfReads(_)) {
+                        sum = sum.wrapping_add(crc32fast::hash(&letters));
+                    }
                     scores.clear();
                     match record.quality_scores_ref() {
                         QualityScoresRef::Raw(raw) => scores.extend_from_slice(raw),
@@ -217,6 +224,9 @@ impl Cram {
                 }
                 Ok(())
             })?;
+            if matches!(checksum, Checksum::OfReads(expected) if needs_sum && sum != expected) {
+                return Err(other_bases());
+            }
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Gives the decoder of CRAM the sequences of the FASTA file that the user has named. Nothing else is ever fetched or written.
 //!
 //! The decoder needs whole sequences, and copies each once. They are loaded on demand, and all are dropped when one more would not
-//! fit. Each is compared with the length and the MD5 in the header of the CRAM file. Without that MD5, it serves only slices that have one of their own.
+//! fit. Each is compared with the length and the MD5 in the header of the CRAM file. Without that MD5, it serves only slices that have a checksum of their own.
 
 use std::io;
 use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied};
@@ -117,7 +117,7 @@ impl Reference {
             }
         }
         outcome.map_err(|error| match error.to_string().contains("reference sequence checksum mismatch") {
-            true => wrong(&PATH.read().clone().unwrap_or_default(), "its bases differ"),
+            true => other_bases(),
             false => error,
         })
     }
@@ -214,6 +214,11 @@ fn unusable(path: &Path, cause: Cause) -> io::Error {
         }
         _ => refusal(AlignmentError::UnusableReference(cause.in_file(&path.display().to_string()).into())),
     }
+}
+
+/// The refusal of a reference that fails the checksum of a slice.
+pub fn other_bases() -> io::Error {
+    wrong(&PATH.read().clone().unwrap_or_default(), "its bases differ")
 }
 
 fn wrong(path: &Path, detail: &str) -> io::Error {

@@ -348,6 +348,44 @@ fn a_reference_that_nothing_verifies_is_refused_until_the_header_vouches_for_it(
     run.assert_read(&cram, "with a checksum in each slice");
 }
 
+/// Adds the tag `BD` to the one slice of a file, as htsjdk writes it.
+fn add_sum_of_reads(run: &Run, sum: u32) {
+    let (mut cram, mut index) = (std::fs::read(run.path("converted")).unwrap(), String::new());
+    run.samtools("index converted");
+    let compressed = std::fs::read(run.path("converted.crai")).unwrap();
+    flate2::read::MultiGzDecoder::new(&compressed[..]).read_to_string(&mut index).unwrap();
+    let [start, landmark] = [3, 4].map(|at| index.split('\t').nth(at).unwrap().parse::<usize>().unwrap());
+    let length = u32::from_le_bytes(*cram[start..].first_chunk().unwrap());
+    let (blocks, tag) = (cram.len() - 38 - length as usize, [&b"BDBc\x04\0\0\0"[..], &sum.to_le_bytes()].concat());
+    let (slice, bytes) = (blocks + landmark, usize::from(cram[blocks + landmark + 3]));
+    let size = u8::try_from(bytes + tag.len()).ok().filter(|&it| it < 128).unwrap();
+    let block = [&cram[slice..slice + 3], &[size, size], &cram[slice + 5..][..bytes], &tag].concat();
+    let header = [&(length + tag.len() as u32).to_le_bytes(), &cram[start + 4..blocks - 4]].concat();
+    for (range, new) in [(slice..slice + 5 + bytes + 4, block), (start..blocks, header)] {
+        cram.splice(range, new.iter().copied().chain(crc32fast::hash(&new).to_le_bytes()));
+    }
+    std::fs::write(run.path("converted"), cram).unwrap();
+}
+
+#[test]
+fn a_reference_without_md5_is_verified_by_the_sum_of_the_reads() {
+    let (_turn, run) = (TURN.lock(), Run::new(14, 500, 10));
+    set_cram_reference(Some(&run.path("genome.fa")));
+    run.samtools("view -H -o bare.sam reads.sam");
+    let cram = run.convert("sort -O cram,multi_seq_per_slice=1");
+    run.samtools("view -T genome.fa -o decoded.sam converted");
+    let text = std::fs::read_to_string(run.path("decoded.sam")).unwrap();
+    let reads = text.lines().filter_map(|it| it.split('\t').nth(9)).map(|it| it.trim_matches('*').as_bytes());
+    add_sum_of_reads(&run, reads.map(crc32fast::hash).fold(0, u32::wrapping_add));
+    run.samtools("reheader -i bare.sam converted");
+    run.assert_read(&cram, "with the sum of its reads");
+
+    let genome = std::fs::read_to_string(run.path("genome.fa")).unwrap();
+    std::fs::write(run.path("other.fa"), genome.replace("ACGTA", "ACCTA")).unwrap();
+    set_cram_reference(Some(&run.path("other.fa")));
+    assert!(complaint(&cram).contains("its bases differ"));
+}
+
 /// Some versions of samtools write a sound file here, and others leave out the bases that equal the reference.
 #[test]
 fn cram_that_claims_to_have_all_its_bases_never_gives_others() {
