@@ -36,7 +36,7 @@ pub(crate) struct BatchVersion {
     pub digest: u64,
     /// The epoch in which it was first saved.
     pub epoch: u64,
-    /// The [`FileFacts::stamp`] of the files from which it was read. It means nothing for a stream.
+    /// The [`FileFacts::stamp`] of the files from which it was read, [as an origin](Stamp::as_origin). It means nothing for a stream.
     pub origin: Stamp,
 }
 

@@ -50,6 +50,12 @@ impl Stamp {
         Self(xxh3_64(fields.map(i64::to_le_bytes).as_flattened()))
     }
 
+    /// What the batches of a file with this stamp note as their origin, and the other way round. `4d8eec97` noted the stamp itself
+    /// for BAM and CRAM too, and misread their highest scores. So its batches of those are compared with their file.
+    pub fn as_origin(self, has_alignments: bool) -> Self {
+        if has_alignments { Self(self.0 ^ xxh3_64(b"scores as the format defines them")) } else { self }
+    }
+
     /// Gives the stamp of two files of mates. It changes if they exchange their names.
     pub fn with(self, second: Self) -> Self {
         Self(self.0 ^ second.0.rotate_left(1))

@@ -34,13 +34,13 @@ pub(super) fn read(
     if !matches!(&source.declared.kind, SourceKind::File(first) if first.stamp == facts.stamp) {
         return Err("it may differ from the file that the job began with".into());
     }
-    let files = source.declared.files();
+    let (files, origin) = (source.declared.files(), facts.stamp.as_origin(named.is_some_and(|it| it.has_alignments())));
     let keep = |ordinal, batch: Batch| -> Result<(), Box<dyn Error + Send + Sync>> {
         if !facts.are_current(&files, node.stamper) {
             return Err("it has been modified or moved".into());
         }
         let (id, epoch) = (BatchId { source: source.id, ordinal }, manifest.view.epoch);
-        node.store.put_spare(BatchVersion { id, digest: batch.digest(), epoch, origin: facts.stamp }, &batch)?;
+        node.store.put_spare(BatchVersion { id, digest: batch.digest(), epoch, origin }, &batch)?;
         node.store.note_activity();
         Ok(())
     };

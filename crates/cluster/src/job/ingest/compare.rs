@@ -14,7 +14,7 @@
 //! several readings may also make up a whole file. So members note the checksum of those that have passed, and any others are compared.
 //!
 //! Batches that an earlier release has made by other rules have no stamp, so their file is always compared. If it gives
-//! them by those rules alone, they too are made anew.
+//! them by those rules alone, they too are made anew. So are those that `4d8eec97` has misread from BAM or CRAM.
 
 use std::collections::BTreeSet;
 

@@ -141,7 +141,8 @@ impl FileReader<'_> {
     }
 
     fn save(&self, placement: &Placement, source: usize, ordinal: u64, batch: Batch) -> Result<()> {
-        let origin = self.inventories[source].stamp_to_read().expect("a file that is being read has readers");
+        let stamp = self.inventories[source].stamp_to_read().expect("a file that is being read has readers");
+        let origin = stamp.as_origin(self.inventories[source].has_alignments);
         self.writer.save(placement, BatchId { source: self.sources[source].id, ordinal }, origin, batch.clone())?;
         self.observer.note_batch(batch.bytes().len());
         if self.config.spec.options.trim {

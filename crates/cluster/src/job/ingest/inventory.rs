@@ -38,7 +38,9 @@ pub(super) struct BatchInventory {
     pub agrees_with: BTreeSet<u64>,
     /// Whether it is a pipe that is still being compared with its saved reads.
     pub is_awaited: bool,
-    /// The stamps that the file had when the batches that are held were read.
+    /// Whether some member knows it to be BAM or CRAM.
+    pub has_alignments: bool,
+    /// The stamps that the file had when the batches that are held were read, [as origins](Stamp::as_origin).
     origins: BTreeSet<Stamp>,
     /// For a compressed file, the epoch since which some member has seen it being read without any damage.
     pub sound_since: Option<u64>,
@@ -69,6 +71,7 @@ impl BatchInventory {
             touched: None,
             agrees_with: BTreeSet::new(),
             is_awaited: false,
+            has_alignments: source.declared.has_alignments(),
             origins: replicas.iter().map(|held| held.version.origin).collect(),
             sound_since: None,
             earliest_unseen: None,
@@ -96,6 +99,7 @@ impl BatchInventory {
             was_missed: self.was_missed || other.was_missed,
             touched: self.touched.or(other.touched),
             is_awaited: self.is_awaited || other.is_awaited,
+            has_alignments: self.has_alignments || other.has_alignments,
             sound_since: self.sound_since.into_iter().chain(other.sound_since).min(),
             earliest_unseen: self.earliest_unseen.into_iter().chain(other.earliest_unseen).min(),
             dropped_before: [
@@ -134,7 +138,7 @@ impl BatchInventory {
 
     /// Returns those, after the stamp of the copy from which all batches were read, if there is one.
     pub fn origin_and_stamps(&self) -> Vec<Stamp> {
-        let origin = self.origins.first().copied().filter(|&stamp| self.is_origin(stamp));
+        let origin = self.origins.first().map(|it| it.as_origin(self.has_alignments)).filter(|&stamp| self.is_origin(stamp));
         origin.into_iter().chain(self.stamps().filter(|&stamp| Some(stamp) != origin)).collect()
     }
 
@@ -183,7 +187,8 @@ impl BatchInventory {
 
     /// Whether the file's own reads are `found`, and those that are `held` have been misread.
     pub fn was_misread(&self, stamp: Stamp, held: SourceChecksum, found: SourceChecksum) -> bool {
-        self.is_unproven(held) && (self.is_origin(stamp) || self.proven.contains(&found))
+        let is_of_earlier_release = self.has_alignments && self.origins.contains(&stamp);
+        is_of_earlier_release || self.is_unproven(held) && (self.is_origin(stamp) || self.proven.contains(&found))
     }
 
     /// Returns the node that has shown the file with a new stamp, if that is not known to give the batches with this digest,
@@ -211,7 +216,7 @@ impl BatchInventory {
 
     /// Whether all batches that are held were read from files with this stamp.
     fn is_origin(&self, stamp: Stamp) -> bool {
-        self.origins.iter().all(|&origin| origin == stamp)
+        self.origins.iter().all(|&origin| origin == stamp.as_origin(self.has_alignments))
     }
 
     pub fn held_count(&self) -> u64 {

@@ -236,6 +236,7 @@ impl Ingest<'_> {
         store.retry_unreadable();
         let missed = self.config.inputs.iter().filter(|it| it.kind == SourceKind::AbsentFile);
         let missed = BTreeSet::from_iter(missed.map(|it| &it.name));
+        let alignments = BTreeSet::from_iter(files.iter().filter(|it| it.has_alignments()).map(|it| &it.name));
         let (mut replicas, mut own) = (Vec::new(), Vec::new());
         for source in sources {
             let has_digests = store.select_versions(source).is_some();
@@ -250,6 +251,7 @@ impl Ingest<'_> {
             if are_from_earlier && source.declared.files().files().any(|path| Stamp::may_hide_edit(path.as_ref())) {
                 inventory.forget_origins();
             }
+            inventory.has_alignments |= alignments.contains(&source.declared.name);
             inventory.read_error = read_error;
             inventory.dropped_before = [store.dropped_before(source.id); 2];
             inventory.has_changed = changed.contains(&source.id);
