@@ -18,7 +18,16 @@ A shuffled part has neither sign, so a sample of the reads is [compared after al
 A read of an independent lane is then absent from it with the chance e^-m, and is in it just once with the chance m e^-m. So none of 256 is absent only if m is over about 5, and 64 are there just once only if m is under about 3.
 By this arithmetic both hold once in 10^10 at the worst depth, for reads without errors. Errors make it rarer still.
 
+## A common stretch
+
+Two joined files may share one lane, and neither be a part of the other. Shared reads alone prove nothing, but 16 different ones in the same order do.
+About 4,096 [rows](../crates/cluster/src/job/ingest/rows.rs) of a job are chosen by a hash of their content, so two sources choose the same ones in a common stretch, and one pass finds them.
+Rows from fixed places of each source would need a second pass, and a search at every read.
+
+Deep lanes of a tiny genome can look alike too, if each was sorted by position and had every duplicate removed. `--allow-overlaps` counts those.
+
 ## What stays unseen
 
+- A common stretch of under about a 400th of the job's reads, and one in another order, unless it is all of one source.
 - A part of under 64 reads, one whose reads were trimmed, and one of a lane that has nearly every read several times.
 - [A differing copy whose host dies](bugs/differing-copy-passes-if-its-host-is-lost.md) before it is compared.

@@ -14,17 +14,17 @@
 
 ## In one command
 
-**How it showed.** One command named both files. They counted without a word, though a copy draws a warning.
+**How it showed.** One command named both files, and both counted. A first fix only added a warning.
 
-**Fix.** The files of one host are compared too, and a part draws that warning.
-
-Both still count, as the manual says of all files that one command names. A user who means that and one whose pattern has caught a subsample give the same command.
+**Fix.** The files of one host are compared too, and refused. `--allow-overlaps` is the way out, since a job that has acknowledged a stream cannot leave a file out any more.
+A whole copy on one host still counts, with a warning, as `4d8eec97` documents.
 
 | Other option | Why not |
 |---|---|
-| Refuse the job | `4d8eec97` documents that copies count, and that raw files beside trimmed ones only draw a warning. A file that was only filtered is a part of its raw one |
-| Leave the part out | It would change the results of that documented use, and a sample of 256 reads does not show that no other read is lost |
+| Only warn | Every count of those reads is wrong, with exit 0 |
+| Leave the part out | A sample of 256 reads does not show that no other read is lost |
+| Refuse whole copies too | Giving a file twice is a known way to lift its k-mers over a threshold |
 
-**Test.** `a_part_of_a_file_that_the_same_command_names_draws_a_warning_and_another_lane_does_not`, which fails without the fix.
+**Test.** `files_of_one_command_that_share_reads_are_refused_unless_that_is_allowed`, `a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out`.
 
-**Cost.** Every job of several lanes reads its saved batches once more, and hashes the first word of each read.
+**Cost.** Every job of several lanes reads its saved batches once more. The refusal comes only once all reads are saved. Raw files beside trimmed ones, which drew a warning, are often refused now.

@@ -8,8 +8,8 @@ pub const TELLING_BYTES: usize = 512;
 
 pub const SAM: Cause = unsupported("SAM", "Convert it to BAM with `samtools view -b`");
 
-const ALIGNMENTS_AS_FILES: &str = "Give it as a regular file among the READS of `thresh assemble`, or pipe it in through \
-                                   `samtools collate -Ou FILE | samtools fastq`, as --interleaved";
+const ALIGNMENTS_AS_FILES: &str = "Give it as a regular file among the READS of `thresh assemble`, just as `samtools view -b` or `-C` \
+                                   writes it. Or pipe it in through `samtools collate -Ou FILE | samtools fastq`, as --interleaved";
 
 const fn unsupported(format: &'static str, remedy: &'static str) -> Cause {
     Cause::Unsupported { format, remedy }
@@ -24,8 +24,8 @@ pub fn is_sam_header(head: &[u8]) -> bool {
 pub fn identify(head: &[u8]) -> Option<Cause> {
     const BY_MAGIC: [(&[&[u8]], &str, &str); 10] = [
         (&[b"NCBI.sra", b"NCBInenc"], "an SRA archive", "Convert it with `fasterq-dump --split-3`"),
-        (&[b"BAM\x01"], "BAM in place of a text", ALIGNMENTS_AS_FILES),
-        (&[b"CRAM"], "CRAM in place of a text", ALIGNMENTS_AS_FILES),
+        (&[b"BAM\x01"], "BAM that is in a pipe, or is not compressed with BGZF", ALIGNMENTS_AS_FILES),
+        (&[b"CRAM"], "CRAM that is in a pipe, or was compressed again", ALIGNMENTS_AS_FILES),
         (&[b"PK\x03\x04"], "a zip archive", "Unpack it with `unzip`, and give the files in it"),
         (&[b"7z\xbc\xaf", b"Rar!"], "a 7z or RAR archive", "Unpack it, and give the files in it"),
         (&[b"\x04\x22\x4d\x18"], "compressed with LZ4", "Pipe it in through `lz4 -dc`"),

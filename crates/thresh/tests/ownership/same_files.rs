@@ -6,6 +6,8 @@ use std::os::unix::fs::symlink;
 use std::process::Stdio;
 use std::time::SystemTime;
 
+use thresh_reads::Stamp;
+
 use crate::common::alignments::samtools;
 use crate::common::{Sandbox, gzip, peer_addresses, random_letters};
 
@@ -87,6 +89,34 @@ fn a_copy_with_the_same_reads_resumes_and_passes_the_check() {
     fs::remove_file(sandbox.path("b.fq")).and_then(|()| fs::remove_dir_all(sandbox.path("out"))).unwrap();
     sandbox.run(&format!("assemble {args}"));
     sandbox.assert_same("out", "expected", "with a copy");
+}
+
+/// No archive can hold this case, since unpacking gives the file another stamp.
+#[test]
+fn batches_that_the_second_release_has_misread_from_bam_are_made_anew() {
+    let (sandbox, args) = (Sandbox::new(), format!("assemble {EXACT} {KEPT} reads.bam"));
+    let write = |text: String| {
+        sandbox.write("reads.fq", text);
+        samtools(&sandbox.path(""), "import -O bam,level=0 -o reads.bam reads.fq");
+        Stamp::of(&sandbox.path("reads.bam")).unwrap()
+    };
+    let first = write(edited(4)).as_origin(true).0.to_le_bytes();
+    sandbox.run(&format!("{args} -o first"));
+    let stamp = write(reads(1));
+    let folders = sandbox.node_folders("kept").into_iter().flat_map(|it| fs::read_dir(it).unwrap());
+    for segment in folders.flatten().filter(|it| it.file_name().to_string_lossy().starts_with("batches-")) {
+        let mut bytes = fs::read(segment.path()).unwrap();
+        for at in Vec::from_iter((40..bytes.len()).filter(|&at| bytes[at..].starts_with(&first))) {
+            let header = &mut bytes[at - 40..at + 32];
+            header[40..48].copy_from_slice(&stamp.0.to_le_bytes());
+            let checksum = xxhash_rust::xxh3::xxh3_64(&header[..64]);
+            header[64..].copy_from_slice(&checksum.to_le_bytes());
+        }
+        fs::write(segment.path(), bytes).unwrap();
+    }
+    sandbox.run(&format!("{args} -o out"));
+    sandbox.run(&format!("reference {EXACT} -o expected reads.bam"));
+    sandbox.assert_same("out", "expected", "after the upgrade");
 }
 
 #[test]
@@ -319,6 +349,15 @@ fn a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out() {
 fn files_of_two_hosts_that_end_with_the_same_lane_are_refused() {
     let complaint = Hosts::assemble([1, 2].map(|seed| reads(seed) + &reads(3)).each_ref().map(String::as_bytes));
     assert!(complaint.unwrap_err().contains("would count twice"));
+}
+
+#[test]
+fn a_refusal_says_what_is_wrong_with_bam_that_lacks_bgzf_and_with_the_files_of_other_hosts() {
+    let hosts = Hosts::with([b"BAM\x01\0\0\0\0\0\0\0\0", b""]);
+    assert_fails(&hosts.sandbox, &format!("assemble {EXACT} -o out host0/own"), "not compressed with BGZF");
+    (0..2).for_each(|host| hosts.sandbox.write(&format!("host{host}/part_{}.fq", host + 1), reads(host)));
+    let complaint = hosts.run([&format!("assemble {EXACT} part_1.fq part_2.fq"); 2].map(String::as_str)).unwrap_err();
+    assert!(complaint.contains("each host names only the files that it has"), "{complaint}");
 }
 
 #[test]
