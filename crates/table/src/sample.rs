@@ -29,6 +29,8 @@ use thresh_dna::Instructions;
 
 /// The usual number of bases in a batch. Senders combine equal records only within one batch.
 const BATCH_BASES: u64 = 4_000_000;
+/// A window ends after so many records, whose tables then fill the memory that a thread has for itself.
+const WINDOW_RECORDS_MAX: u64 = 200_000;
 /// A slot with fewer sampled records than this gets no special treatment, whatever its share of the sample.
 const EVIDENCE_MIN: f64 = 32.0;
 /// Combining must leave at most this share of a slot's records to repay its cost.
@@ -185,6 +187,9 @@ impl Sample {
         let layout = self.layout;
         let runs = block.homes().enumerate().filter(|&(_, home)| home != layout.nowhere());
         for run in runs.flat_map(|(number, _)| block.run(number).chopped(kmers_max(layout.k))) {
+            if self.window.records == WINDOW_RECORDS_MAX {
+                (self.window, self.windows) = (Window { bases: 1, ..Window::default() }, self.windows + 1);
+            }
             let record = block.record::<W>(run).trimmed(layout.k);
             let seen = self.window.seen.entry(hash(&record)).or_default();
             let before = std::mem::replace(seen, seen.saturating_add(1));

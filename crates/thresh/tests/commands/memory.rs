@@ -117,6 +117,14 @@ fn reads_in_fasta_keep_within_the_least_memory_at_the_least_k() {
     assert_least_is_kept(&sandbox, TEAM, "--unitigs -k 15 all.fa");
 }
 
+/// A small k makes many records of each base, and this one thread samples as many as a whole team would.
+#[test]
+fn the_sample_for_the_plan_keeps_within_the_least_memory() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile haploid --genome-size 12M --coverage 3").join(" ");
+    assert_least_is_kept(&sandbox, "--nodes 1 -t 1", &format!("--unitigs -k 19 --min-count 3 {reads}"));
+}
+
 #[test]
 fn a_pipe_of_too_many_batches_is_refused_and_goes_on_with_more_memory() {
     let (sandbox, reads) =
