@@ -6,7 +6,7 @@ aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a re
 not in this repository, since the tests have taken their place.
 
 - [Adapters on long reads cut sound contigs](adapters-on-long-reads-cut-sound-contigs.md)
-- [The advice for CRAM without MD5s gave a truncated file](advice-for-cram-without-md5-ruins-the-file.md)
+- [CRAM from htsjdk was refused, and the advice gave a truncated file](advice-for-cram-without-md5-ruins-the-file.md)
 - [The advised `seqkit pair` pairs no read](advised-seqkit-command-pairs-no-read.md)
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [CRAM of the archive profile stops a started job for memory](archive-cram-stops-a-started-job-for-memory.md)
@@ -185,6 +185,7 @@ not in this repository, since the tests have taken their place.
 - [With reads in FASTA and a small k, nodes exceeded the least `--memory`](fasta-reads-at-a-small-k-exceed-the-least-memory.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
 - [A job that had waited for lost reads ended with its latest fault as the reason](fault-hides-what-a-paused-job-lacks.md)
+- [Two files that share a later lane counted it twice](files-that-share-a-later-lane-count-it-twice.md)
 - [A finished OUT gave 75 if one host was new](finished-out-gives-75-if-one-host-is-new.md)
 - [A command gets the stream that another OUT's command has filled](first-command-gets-the-stream-of-another-out.md)
 - [A node that could not read its batches counted as having its state, and its folder was deleted](folder-whose-batches-could-not-be-read-is-still-deleted.md)
@@ -323,7 +324,7 @@ not in this repository, since the tests have taken their place.
 - [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [A very long gap exceeded the memory](long-gap-exceeds-memory.md)
 - [Long reads were placed by sequence of several copies](long-reads-drop-copies-of-a-tandem-duplication.md)
-- [Long reads in a pipe exceed `--memory` (open)](long-reads-in-a-pipe-exceed-memory.md)
+- [Very deep long reads in a pipe exceed `--memory` (open)](long-reads-in-a-pipe-exceed-memory.md)
 - [The long reads of a relative were used](long-reads-of-a-relative-are-now-used.md)
 - [Long reads of another variety give the contigs their structure (open in part)](long-reads-of-another-variety-give-their-structure.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
@@ -648,7 +649,7 @@ not in this repository, since the tests have taken their place.
 - [A success under `--copies 3` left all on two hosts](success-under-three-copies-leaves-all-on-two-hosts.md)
 - [A member with a full disk forgot what it had bound, and the next team took other reads](supplier-forgets-acknowledged-batches.md)
 - [The survivors of a rack kept one copy, and left with it](survivors-of-a-rack-keep-one-copy-and-hand-nothing-over.md)
-- [The survivors of an evaluation exceed their memory (open)](survivors-of-an-evaluation-exceed-their-memory.md)
+- [The survivors of an evaluation exceeded their memory](survivors-of-an-evaluation-exceed-their-memory.md)
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
 - [A swap that stopped could mix two assemblies with one id](swap-mixes-two-assemblies-with-one-id.md)
 - [A table that was moved during a merge asked for a retry](table-that-is-moved-during-a-merge-asks-for-a-retry.md)
@@ -679,6 +680,7 @@ not in this repository, since the tests have taken their place.
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
 - [Two hosts that swapped their ranks lost acknowledged reads, and the success deleted both copies](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md)
 - [Two processes could draw the same random number](two-processes-draw-the-same-number.md)
+- [Two refusals named the wrong cause](two-refusals-name-the-wrong-cause.md)
 - [Two submissions that started together both ran in one OUT](two-submissions-that-start-together-split-a-stream-job.md)
 - [A returning node's bindings, which had never been acknowledged, refused a client that had had acknowledgements](unacknowledged-bindings-of-a-returning-node-refuse-a-running-client.md)
 - [With unequal cores on its hosts, a job was refused memory that it had](uneven-cores-under-srun-refuse-the-allocated-memory.md)
@@ -694,7 +696,7 @@ not in this repository, since the tests have taken their place.
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [An upgrade without locks deletes a node's new record](upgrade-without-locks-deletes-the-record.md)
-- [An upgraded job keeps the misread scores of a BAM file (open)](upgraded-job-keeps-misread-scores-of-a-bam.md)
+- [An upgraded job kept the misread scores of a BAM file](upgraded-job-keeps-misread-scores-of-a-bam.md)
 - [An upgraded job takes a changed file](upgraded-job-takes-a-changed-file-and-deletes-its-saved-reads.md)
 - [An upgraded stream that ends in an orphan could not be closed](upgraded-stream-that-ends-in-an-orphan-cannot-be-closed.md)
 - [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)

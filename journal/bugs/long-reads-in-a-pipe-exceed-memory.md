@@ -1,11 +1,15 @@
-# Long reads in a pipe exceed `--memory` (open)
+# Very deep long reads in a pipe exceed `--memory` (open)
 
 **Found by.** It had been a stated limit. The developer of the readers, a model, measured it.
 
-**How it showed.** One node in the least memory got pairs of a plant of 4 Mb, and 2.4 Gb of Nanopore reads through a pipe. It took 77M of its 56M, warned of that, and succeeded. With 0.8 Gb in a file among READS, it took 61.8M of 62M.
+**How it showed.** One node in the least memory got pairs of a plant of 4 Mb, and 2.4 Gb of Nanopore reads through a pipe. It took 77M of its 56M, warned of that, and succeeded.
 
-**Cause.** By reading, the hits of long reads fill a bucket for every two megabases, and each needs a buffer. The least memory allows for those only under `--long-reads`, and by the size of a file.
+**Cause.** All the reads that are placed in one chunk of the contigs are in memory together, while pieces are cut and joins are chosen. That grows with the depth, which was 600x here.
+The least memory has room for it only under `--long-reads`, by the size of a file.
 
-**What was tried.** Buckets that are too many for the pool now [spill in groups](survivors-of-an-evaluation-exceed-their-memory.md). This case has not been measured since.
+**What was tried.** The first guess was the write buffers of the hits, which grow with the amount of reads. Those now [spill in groups](survivors-of-an-evaluation-exceed-their-memory.md), and the case still took 76M.
+Stacks at each new peak showed under 59M while the reads were placed, 61M in cutting, 70M in choosing and 77M in asking for the gaps. With 1 Mb, 50x keeps the limit of 55M, 900x takes 64M and 1,200x takes 72M.
 
-**Test.** None, since the case takes gigabytes of reads and minutes.
+**Why it is open.** Those steps would have to work on parts of a chunk, or of one contig's reads. Using only some of the reads would change the contigs.
+
+**Test.** [The script](../../tests/known/genomes/very-deep-long-reads-in-a-pipe-exceed-memory.py) is expected to fail.

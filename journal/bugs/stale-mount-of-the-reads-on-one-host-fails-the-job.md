@@ -30,3 +30,4 @@ A peer first looks at its files on another thread. If one is silent for 2 s, it 
 
 **What is left.** Only a source of the form `server:/path`, as of NFS and Lustre, is known to be the same on two hosts. A `--list` or an assembly on that mount still stops the node,
 and so does a hang that begins just after that first look.
+[The script](../../tests/known/inputs/stale-mount-of-the-reads-on-one-host-fails-the-job.py), with a `--list`, is expected to fail.

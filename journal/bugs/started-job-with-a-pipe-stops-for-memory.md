@@ -10,4 +10,10 @@ It loses no saved read, and goes on with more memory. By the guide, a record of 
 **Why it is open.** Those lists could spill, but the store, the bindings and the inventories all use them, and every acknowledgement rests on those. That change was not tried.
 With the default `--batch-size`, the least memory of one node lists over 20 GB of text.
 
-**Test.** [The script](../../tests/known/histories/started-job-with-a-pipe-stops-for-memory.sh) is expected to fail.
+**A giant record.** A batch holds whole reads, and each thread needs three bytes for each of its letters. In the least memory that refuses a record of over 10 Mb. Splitting it would need
+k, which saved reads do not know, since they serve any. Finding it at the start would take a reading of every file on every node.
+
+**A long window in a pipe.** The decoder needs it in one piece of memory. Until it comes, the pipe is the very bytes of one that fits. To count 128 MiB for each pipe at the start would
+raise the least memory of one node from 107M to over 360M, and refuse jobs that succeed today. A window in a mapped file was not built: its pages count as resident too, and no checksum guards them.
+
+**Test.** The scripts for [the record](../../tests/known/inputs/giant-record-ends-a-started-job.py), [the window](../../tests/known/inputs/long-window-in-a-pipe-ends-a-started-job.py) and [the batches](../../tests/known/histories/started-job-with-a-pipe-stops-for-memory.sh) are expected to fail.

@@ -1,12 +1,15 @@
-# The survivors of an evaluation exceed their memory (open)
+# The survivors of an evaluation exceeded their memory
 
 **Found by.** An independent tester of recovery, a model.
 
 **How it showed.** Eight hosts evaluated 200 Mb, each in 77M, and six were preempted. The other two took up to 98M.
 
-**Cause.** By reading, what cannot spill grows with a node's share of the assembly, but the least memory goes by the number of peers, and not by the present team.
+**Cause.** There were two. Each bucket had a write buffer of at least 4 KiB, however small the pool. And the sample for the plan remembered every record of four million bases,
+in tables outside the pool. A whole team gives each thread fewer bases than that. So the loss of hosts only revealed it: one node with one thread took 66M of 55M for 36 Mb of reads at k=19.
+The first guess, that the fault lay in counting the peers and not the present team, was wrong. A debugger showed the stack at the peak.
 
-**What was tried.** Each bucket had a write buffer of at least 4 KiB, however small the pool. Buckets that are too many for that now [spill in groups](../../crates/pool/src/groups.rs), which writes their records twice.
-The case then took 90M. Two of eight peers with 68M each were sampled twice a second: they stayed within that while comparing, but peaked at 80M early in the scatter. The cause of that peak was not found.
+**Fix.** Buckets that are too many now [spill in groups](../../crates/pool/src/groups.rs), which alone gave 90M. A window of the sample ends after 200,000 records. The case then takes 74M of its 77M.
 
-**Test.** [The script](../../tests/known/recovery/survivors-of-an-evaluation-exceed-their-memory.py) is expected to fail. The groups have `more_buckets_than_the_pool_has_write_buffers_for_keep_their_records_and_the_limit`.
+**Test.** `the_sample_for_the_plan_keeps_within_the_least_memory`, `more_buckets_than_the_pool_has_write_buffers_for_keep_their_records_and_the_limit`.
+
+**Cost.** Grouped records are written twice. A plan may be made of shorter windows, as it is with more threads. No count depends on it.

@@ -235,8 +235,12 @@ fn declare_all(
             // A lane is compared with its saved reads as a whole, so nothing would show that this half has changed.
             if let Some(mate) = pipe.files.files().find(|path| !is_gone(path)) {
                 let gone = pipe.files.files().find(|&path| path != mate).unwrap_or(mate).display();
-                let of_peers = if may_be_absent { ". In a new job, each host names only the files that it has" } else { "" };
-                bail!("cannot find the mates of {}, in {gone}; restore them, or remove this file too{of_peers}", mate.display());
+                let of_peers =
+                    if may_be_absent { ". In a new job, each host names only the files that it has" } else { "" };
+                bail!(
+                    "cannot find the mates of {}, in {gone}; restore them, or remove this file too{of_peers}",
+                    mate.display()
+                );
             }
             inputs.push(declared(name, pairing, SourceKind::AbsentFile));
         } else {

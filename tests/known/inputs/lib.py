@@ -1,8 +1,10 @@
-"""What the scripts in this folder share: made-up reads, and ways to run thresh."""
+"""What the scripts in this folder share: made-up reads, a file that fails to be read, and ways to run thresh."""
 import atexit
+import json
 import os
 import random
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -10,6 +12,7 @@ import traceback
 from pathlib import Path
 
 CONTROL = os.environ.get("CONTROL") == "1"
+HERE = Path(__file__).resolve().parent
 rng = random.Random(1)
 
 
@@ -59,6 +62,14 @@ def write_fastq(path, reads, prefix="r"):
     Path(path).write_text("".join(f"@{prefix}{n}x\n{it}\n+\n{'I' * len(it)}\n" for n, it in enumerate(reads)))
 
 
+def faulty(file, **how):
+    """An environment in which reading that file fails. See faulty.c."""
+    if not os.path.exists("faulty.so"):
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", "faulty.so", HERE / "faulty.c"], check=True)
+    settings = {f"BAD_{name}": str(value) for name, value in how.items()}
+    return dict(os.environ, LD_PRELOAD=f"{FOLDER}/faulty.so", BAD_FILE=file, BAD_LOG=f"{FOLDER}/failures", **settings)
+
+
 def start(line, log, env=None, stdin=subprocess.DEVNULL):
     with open(log, "w") as file:
         process = subprocess.Popen([THRESH, *line.split()], stdin=stdin, stdout=file, stderr=file, env=env)
@@ -66,6 +77,29 @@ def start(line, log, env=None, stdin=subprocess.DEVNULL):
     return process
 
 
+def peer_options(count, pause_limit=15):
+    """The options of each rank."""
+    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    addresses = ",".join(f"127.0.0.1:{it.getsockname()[1]}" for it in listeners)
+    for listener in listeners:
+        listener.close()
+    Path("secret").write_text(os.urandom(24).hex())
+    os.chmod("secret", 0o600)
+    return [f"--peers {addresses} --rank {rank} --host host{rank} --job-name sample --secret-file secret -t 1 -m 600M "
+            f"-o out{rank} --pause-limit {pause_limit}" for rank in range(count)]
+
+
+def peers(lines, environments, options=None):
+    """Runs a node for each line, some with an environment of their own, and gives their exit codes."""
+    options = options or peer_options(len(lines))
+    nodes = [start(f"{line} {options[rank]}", f"log{rank}", environments.get(rank)) for rank, line in enumerate(lines)]
+    return [node.wait(200) for node in nodes]
+
+
 def last_line(log="log"):
     lines = Path(log).read_text().strip().splitlines()
     return ([it for it in lines if it.startswith("error")] or lines or [""])[-1].replace(FOLDER + "/", "")[:200]
+
+
+def figures(out="out"):
+    return json.loads(Path(out, "run.json").read_text())

@@ -146,7 +146,7 @@ impl Workload {
             run_id: None,
             keep_state: false,
             most_copies: 2,
-allows_overlaps: false,
+            allows_overlaps: false,
         };
         // This draw decides nothing. Without it, each seed that once found a bug would give another job.
         one_in(2);

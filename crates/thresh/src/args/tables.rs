@@ -94,7 +94,8 @@ pub struct Matrix {
 impl Matrix {
     /// Hides the options of a cluster that concern only reads.
     pub fn hide_if_for_reads(arg: clap::Arg) -> clap::Arg {
-        let for_reads = ["keep_state", "use_saved_pipes", "allow_overlaps", "run_id", "copies", "stream", "serve", "batch_size"];
+        let for_reads =
+            ["keep_state", "use_saved_pipes", "allow_overlaps", "run_id", "copies", "stream", "serve", "batch_size"];
         if for_reads.contains(&arg.get_id().as_str()) { arg.hide(true) } else { arg }
     }
 

@@ -147,7 +147,11 @@ fn single_reads_may_stand_beside_pairs_and_nothing_is_paired_on_request() {
     let reads = 2 * records[0].len() + 500;
     for (options, pairs) in [("", records[0].len()), ("--single", 0), ("--unitigs", 0)] {
         sandbox.run(&format!("reference --force -o expected {options} all_1.fq lone.fq all_2.fq"));
-        let log = sandbox.command(&format!("{CLUSTER} {options} all_1.fq lone.fq all_2.fq")).output().unwrap().stderr;
+        let log = sandbox
+            .command(&format!("{CLUSTER} {options} --allow-overlaps all_1.fq lone.fq all_2.fq"))
+            .output()
+            .unwrap()
+            .stderr;
         sandbox.assert_same("found", "expected", options);
         let run = sandbox.json("found/run.json");
         assert!(run["reads"] == reads && run["pairs"] == pairs, "{options}");

@@ -356,7 +356,7 @@ fn a_refusal_says_what_is_wrong_with_bam_that_lacks_bgzf_and_with_the_files_of_o
     let hosts = Hosts::with([b"BAM\x01\0\0\0\0\0\0\0\0", b""]);
     assert_fails(&hosts.sandbox, &format!("assemble {EXACT} -o out host0/own"), "not compressed with BGZF");
     (0..2).for_each(|host| hosts.sandbox.write(&format!("host{host}/part_{}.fq", host + 1), reads(host)));
-    let complaint = hosts.run([&format!("assemble {EXACT} part_1.fq part_2.fq"); 2].map(String::as_str)).unwrap_err();
+    let complaint = hosts.run(["assemble -t 2 part_1.fq part_2.fq"; 2]).unwrap_err();
     assert!(complaint.contains("each host names only the files that it has"), "{complaint}");
 }
 

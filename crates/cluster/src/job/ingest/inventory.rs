@@ -138,7 +138,8 @@ impl BatchInventory {
 
     /// Returns those, after the stamp of the copy from which all batches were read, if there is one.
     pub fn origin_and_stamps(&self) -> Vec<Stamp> {
-        let origin = self.origins.first().map(|it| it.as_origin(self.has_alignments)).filter(|&stamp| self.is_origin(stamp));
+        let origin =
+            self.origins.first().map(|it| it.as_origin(self.has_alignments)).filter(|&stamp| self.is_origin(stamp));
         origin.into_iter().chain(self.stamps().filter(|&stamp| Some(stamp) != origin)).collect()
     }
 

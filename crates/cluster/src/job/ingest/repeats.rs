@@ -69,7 +69,9 @@ impl Ingest<'_> {
             };
             return Err(self.reporter.fail(match is_of_one_host(couple) {
                 true => self.updates.outcome_of_bad_input(complaint("leave one of them out")),
-                false => Outcome::Refused(complaint("give those on one host only, and remove the state folder on every host")),
+                false => Outcome::Refused(complaint(
+                    "give those on one host only, and remove the state folder on every host",
+                )),
             }));
         }
         let copy = couples(sources).find(|&it| shows_no_start(it) && are_compared(it) && is_copy(it));
@@ -83,7 +85,8 @@ impl Ingest<'_> {
     fn digests_of_likely_copies(&self, sources: &[Source], share: &[&Replica]) -> Result<BTreeMap<SourceId, Sums>> {
         let reads = |it: &&Replica| (it.version.id.source, [it.summary.reads, it.summary.pairs, it.summary.pairs]);
         let reads = self.add_up(share.iter().map(reads).collect())?;
-        let is_likely = |&it: &Couple| are_compared(it) && (shows_no_start(it) || begin_alike(it)) && are_equal(&reads, it);
+        let is_likely =
+            |&it: &Couple| are_compared(it) && (shows_no_start(it) || begin_alike(it)) && are_equal(&reads, it);
         let mut suspects = BTreeSet::new();
         couples(sources).filter(is_likely).for_each(|[first, _]| _ = suspects.insert(first.id));
         if suspects.is_empty() {

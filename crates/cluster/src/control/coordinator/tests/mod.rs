@@ -42,7 +42,7 @@ fn config() -> Config {
         run_id: None,
         keep_state: false,
         most_copies: 2,
-allows_overlaps: false,
+        allows_overlaps: false,
     };
     Config {
         spec,
