@@ -6,9 +6,9 @@
 
 **Cause.** The tasks end moments apart, so a new epoch began, and one member noted itself in it. The latest note of anyone counted as the last team.
 
-**Fix.** A note gives the team's size. A team counts once all of its members are noted, or two hosts are, and its members keep their notes until a later one counts.
-To count only whole teams would forget one that went on though a member could not write in OUT.
+**Fix.** A team counts only once two hosts are noted, unless the job has only one, since it can acknowledge nothing before that. Every member notes itself that saves the bindings, and keeps its notes until a later team counts.
+A first fix also counted a team all of whose members were noted. The tester's script still failed after 12 cancellations, since members that were leaving made no notes, and one host was then a whole team.
 
-**Test.** `a_team_that_only_one_member_has_begun_leaves_no_host_behind` and `a_team_counts_once_it_is_whole_or_on_two_hosts`.
+**Test.** `a_team_that_only_one_member_has_begun_leaves_no_host_behind` and `a_team_counts_once_it_has_the_hosts_to_acknowledge_a_batch`.
 
 **Cost.** A member has two notes in OUT where it had one. A team of two of which one cannot write there does not count, and that one warns.

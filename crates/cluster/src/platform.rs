@@ -65,8 +65,8 @@ pub trait Disk: Send + Sync {
         Ok(false)
     }
     /// Is told that it knows of all that has been acknowledged so far, and that the team of this epoch may acknowledge more
-    /// once so many `members` have been told that.
-    fn note_team(&self, _epoch: u64, _members: usize) {}
+    /// once at least so many `hosts` have been told that.
+    fn note_team(&self, _epoch: u64, _hosts: usize) {}
 }
 
 /// A file on a [`Disk`].

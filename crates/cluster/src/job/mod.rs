@@ -71,8 +71,8 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
         node.first_out.get_or_init(|| OutState::of(&node.config.out));
     }
     let (spec, phases, publisher) = (&node.config.spec, context.phases(), context.publisher());
-    if !member.suppliers().contains(&member.rank()) {
-        node.disk.note_team(member.view.epoch, member.team.size() - member.suppliers().len());
+    if !member.spares_disk() {
+        node.disk.note_team(member.view.epoch, if member.view.spans_hosts() { 2 } else { 1 });
     }
     preflight::check(&member.team, &node.config, updates, reporter)?;
     preflight::protect_inputs(&member.team, (&node.config, node.stamper), updates, reporter)?;

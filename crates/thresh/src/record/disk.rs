@@ -193,10 +193,10 @@ impl Disk for NodeDisk {
         self.in_backup(Self::restore_notes).and(self.files().restore_notes())
     }
 
-    fn note_team(&self, epoch: u64, members: usize) {
+    fn note_team(&self, epoch: u64, hosts: usize) {
         let Some(membership) = &self.membership else { return };
         let folder = self.record.lock().as_ref().map(|it| it.copy);
-        if let Some(Err(error)) = folder.map(|it| membership.note(epoch, members, it)) {
+        if let Some(Err(error)) = folder.map(|it| membership.note(epoch, hosts, it)) {
             tracing::warn!("{error:#}; resume this job only on the hosts that it has now");
         }
     }

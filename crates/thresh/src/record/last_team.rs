@@ -1,11 +1,11 @@
 //! Notes in the home of a job of `srun` which folders its last team has had.
 //!
 //! Slurm may give a later step hosts that the job has left behind. Their folders look whole, but know nothing of what has been
-//! acknowledged since. So each member of a team makes a file, `member@STEP-EPOCH-MEMBERS-FOLDER@DISK`, once it has saved the
+//! acknowledged since. So each member of a team makes a file, `member@STEP-EPOCH-HOSTS-FOLDER@DISK`, once it has saved the
 //! bindings of the streams, and before that team acknowledges anything.
 //!
-//! Tasks that are ended one by one leave teams that never got so far. So a team counts only once all of its members are noted,
-//! or two hosts are, since a member may be unable to write there.
+//! Tasks that are ended one by one leave teams that never got so far. So a team counts only once the HOSTS are noted that it takes
+//! to acknowledge anything: two, unless the job has only one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +27,7 @@ pub struct LastTeam {
 
 struct Note<'a> {
     team: (u64, u64),
-    members: u64,
+    hosts: u64,
     folder: u64,
     disk: &'a str,
 }
@@ -36,8 +36,8 @@ impl<'a> Note<'a> {
     fn parse(name: &'a str) -> Option<Self> {
         let (numbers, disk) = name.strip_prefix(NodeDir::MEMBER)?.split_once('@')?;
         let numbers: Vec<u64> = numbers.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
-        let [step, epoch, members, folder] = numbers[..] else { return None };
-        Some(Self { team: (step, epoch), members, folder, disk })
+        let [step, epoch, hosts, folder] = numbers[..] else { return None };
+        Some(Self { team: (step, epoch), hosts, folder, disk })
     }
 }
 
@@ -47,8 +47,7 @@ impl LastTeam {
         let mut notes = Vec::from_iter(names.iter().filter_map(|name| Note::parse(name)));
         notes.sort_by_key(|it| it.team);
         let counts = |team: &&[Note]| {
-            team.len() as u64 >= team[0].members
-                || BTreeSet::from_iter(team.iter().map(|it| host_of_disk(it.disk))).len() > 1
+            BTreeSet::from_iter(team.iter().map(|it| host_of_disk(it.disk))).len() as u64 >= team[0].hosts
         };
         let team = notes.chunk_by(|a, b| a.team == b.team).rev().find(counts).map(|it| it[0].team);
         let since = notes.iter().filter(|it| team.is_some_and(|team| it.team >= team));
@@ -69,10 +68,10 @@ pub struct Membership {
 
 impl Membership {
     /// It also removes the folder's notes of teams before the last that counts.
-    pub(super) fn note(&self, epoch: u64, members: usize, folder: u64) -> Result<()> {
+    pub(super) fn note(&self, epoch: u64, hosts: usize, folder: u64) -> Result<()> {
         let last = LastTeam::among(&self.home.list().unwrap_or_default()).team;
         let is_outdated = |name: &str| Note::parse(name).is_some_and(|it| it.folder == folder && it.team < last);
-        self.home.note_member(&format!("{}-{epoch}-{members}-{folder}@{}", self.step, self.disk), is_outdated)
+        self.home.note_member(&format!("{}-{epoch}-{hosts}-{folder}@{}", self.step, self.disk), is_outdated)
     }
 }
 
@@ -81,15 +80,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_team_counts_once_it_is_whole_or_on_two_hosts() {
-        let first = "1-1-3-1@a+0 1-1-3-2@b+0 1-1-3-3@c+0";
+    fn a_team_counts_once_it_has_the_hosts_to_acknowledge_a_batch() {
+        let first = "1-1-2-1@a+0 1-1-2-2@b+0 1-1-2-3@c+0";
         for (later, folders) in [
             ("", &[1, 2, 3][..]),
             ("1-2-2-1@a+0", &[1, 2, 3]),
             ("1-2-2-1@a+0 1-2-2-2@b+0", &[1, 2]),
-            ("2-1-3-1@a+0 2-1-3-4@d+0", &[1, 4]),
-            ("2-1-3-1@a+0 2-1-3-4@a+0", &[1, 2, 3, 4]),
-            ("2-1-2-1@a+0 2-1-2-4@a+0", &[1, 4]),
+            ("2-1-2-1@a+0 2-1-2-4@d+0", &[1, 4]),
+            ("2-1-2-1@a+0 2-1-2-4@a+0", &[1, 2, 3, 4]),
+            ("2-1-1-1@a+0 2-1-1-4@a+0", &[1, 4]),
         ] {
             let names = Vec::from_iter(first.split(' ').chain(later.split(' ')).map(|it| format!("member@{it}")));
             assert_eq!(Vec::from_iter(LastTeam::among(&names).disks.into_keys()), folders, "{later}");

@@ -79,8 +79,8 @@ impl Disk for Unreliable {
         self.0.begin_anew(other_job)
     }
 
-    fn note_team(&self, epoch: u64, members: usize) {
-        self.0.note_team(epoch, members);
+    fn note_team(&self, epoch: u64, hosts: usize) {
+        self.0.note_team(epoch, hosts);
     }
 }
 
