@@ -136,7 +136,7 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
 
     let mut disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
     // Every step sees all folders that are in OUT.
-    let may_leave_folders_behind = survey.command.has_streams && !task.saves_in_out();
+    let may_leave_folders_behind = survey.command.has_streams && !(task.saves_in_out() && list.is_all_in_out);
     disk.membership =
         may_leave_folders_behind.then(|| Membership { home: hosts, step: list.step, disk: task.disk_name() });
     let backups = task
@@ -213,6 +213,7 @@ impl Task<'_> {
             crowded: resumed
                 .filter(|_| command.has_streams || command.lacks_files)
                 .map_or(Ok(Vec::new()), |it| self.crowded(it))?,
+            saves_in_out: self.saves_in_out(),
             stores_out: self.saves_in_out() && Mount::at(self.shared.path()).is_some_and(|it| it.is_on_this_machine()),
             failure: None,
         };

@@ -72,7 +72,9 @@ pub struct Findings {
     pub sees_other_files: bool,
     /// If the host has more folders of the job than tasks, all of them.
     pub crowded: Vec<Folder>,
-    /// Whether it would save its reads in OUT, and that is stored on its own host.
+    /// Whether it would save its reads in OUT.
+    pub saves_in_out: bool,
+    /// Whether it would, and that is stored on its own host.
     pub stores_out: bool,
     pub failure: Option<Failure>,
 }
@@ -145,6 +147,8 @@ pub struct PeerList {
     /// The host that serves OUT to the others, if it is one of the job's and they save their reads there.
     pub server: Option<String>,
     pub nodes_by_host: BTreeMap<String, BTreeSet<usize>>,
+    /// Whether all tasks save their reads in OUT.
+    pub is_all_in_out: bool,
 }
 
 impl Registration {
@@ -208,6 +212,7 @@ impl PeerList {
         }
         Self {
             nodes_by_host,
+            is_all_in_out: all.values().all(|it| it.findings.saves_in_out),
             peers,
             tasks: places,
             id,

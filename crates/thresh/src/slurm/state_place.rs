@@ -41,14 +41,22 @@ pub fn choose(
         if !must_last && jobs_in(job, &identity, shared)?.is_empty() {
             return private_folder(&scratch);
         }
-        // An earlier release has saved all jobs in the scratch space. If that hangs, this host counts as one with a new disk.
+        // An earlier release has saved all jobs in the scratch space. So that is done without only if OUT has the whole job.
+        let is_needed = move |it: &Found| lacks_files || it.has_stream() || it.record.stage == Stage::Kept;
+        let is_partly_elsewhere = |it: &Found| {
+            identity.concerns(&it.record)
+                && it.disks.is_some()
+                && is_needed(it)
+                && it.record.nodes.is_none_or(|nodes| it.folders.len() < nodes)
+        };
+        let must_answer = Found::all(job, &identity, Some(shared), Scope::AtMost(1))?.iter().any(is_partly_elsewhere);
         let (identity, path) = (identity.clone(), scratch.clone());
-        let is_in_scratch = patience.wait_for(move || {
+        let look = move || {
             let Some(scratch) = StateDir::existing(&path) else { return Ok(false) };
-            let is_needed = |it: &Found| lacks_files || it.has_stream() || it.record.stage == Stage::Kept;
             anyhow::Ok(scratch.has_old_folders()? || jobs_in(job, &identity, &scratch)?.iter().any(is_needed))
-        });
-        if is_in_scratch.unwrap_or(Ok(false))? { private_folder(&scratch) } else { Ok(shared.clone()) }
+        };
+        let is_in_scratch = if must_answer { look() } else { patience.wait_for(look).unwrap_or(Ok(false)) };
+        if is_in_scratch? { private_folder(&scratch) } else { Ok(shared.clone()) }
     };
     let state = if job.cluster.state_dir.is_some() { StateDir::of(job)? } else { unless_hung(job, by_default)? };
     // Whatever cannot be read is left for later checks to report.

@@ -391,6 +391,42 @@ fn reads_that_srun_has_kept_in_the_tmpdir_of_each_host_are_assembled_again() {
 }
 
 #[test]
+fn scratch_space_that_hangs_is_not_taken_for_empty_if_the_release_has_saved_reads_there() {
+    let (case, args) = (Case::unpack(SECOND, "srun"), format!("-o out --job-name s1 {FILES} {STREAMS}"));
+    case.expect(&format!("{FILES} open.fq"));
+    case.write("frozen", "");
+    let start = |mut task| {
+        case.watch_syncs(&mut task).env("FROZEN", "/host-").env("FROZEN_WHILE", case.path("frozen"));
+        case.spawn(&mut task)
+    };
+    let tasks = case.tasks(1, &[0, 1, 2], &format!("{JOB} -t 1 --pause-limit 8 {args}"));
+    assert_eq!(crate::common::codes(tasks.into_iter().map(start).collect()), [75; 3]);
+    assert!(!case.logs().contains("starts afresh"));
+    let tasks = case.start_tasks(2, &args);
+    case.finish_open_stream("out/state", "out/state/secret", 3);
+    case.assert_succeeds(tasks, "out");
+}
+
+#[test]
+fn a_job_of_srun_outlives_the_hosts_that_the_release_has_run_it_on() {
+    let (case, args) = (Case::unpack(SECOND, "srun"), format!("{JOB} -t 1 -o out --job-name s1 {FILES} {STREAMS}"));
+    let start = |step, hosts: [usize; 3], more: &str| {
+        Vec::from_iter(
+            case.tasks(step, &hosts, &format!("{args} {more}")).into_iter().map(|mut task| case.spawn(&mut task)),
+        )
+    };
+    let tasks = start(1, [0, 1, 3], "");
+    case.wait_for_members("-o out", 3);
+    case.run("submit -o out --stream open --no-close open.fq");
+    drop(tasks);
+    let _tasks = start(2, [4, 5, 6], "--gone 0-1");
+    crate::common::until("a team or a refusal", || {
+        case.logs().contains("older folders") || case.status("-o out").is_some()
+    });
+    assert!(case.fail("submit -o out --timeout 20 --stream open other.fq").contains("with other reads"));
+}
+
+#[test]
 fn a_closed_stream_and_a_pipe_that_were_kept_are_assembled_again() {
     let case = Case::unpack(SECOND, "kept-stream");
     case.expect("--prefix again pipe.fq");

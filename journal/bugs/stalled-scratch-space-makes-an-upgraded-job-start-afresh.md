@@ -1,0 +1,13 @@
+# Scratch space that stalled made an upgraded job forget its reads
+
+**Found by.** An independent tester of the operator's tools, a model. It came of the fix that gives up a hung backup.
+
+**How it showed.** `4d8eec97` had closed a stream in the scratch space of `srun`. That stalled for a few seconds as the job was resumed, which then started afresh, took other reads, and succeeded.
+
+**Cause.** A task took the lack of an answer for the lack of a folder.
+
+**Fix.** It does without an answer only if OUT has a folder for each node of the job that it records. Otherwise it waits for the pause limit, and exits with 75.
+
+**Test.** `scratch_space_that_hangs_is_not_taken_for_empty_if_the_release_has_saved_reads_there`.
+
+**Cost.** A job of which one task has never started is not resumed beside hung scratch space either.
