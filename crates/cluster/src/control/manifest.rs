@@ -287,6 +287,23 @@ impl SavedJob {
         Ok(read_latest(disk, job_id)?.map(|(_, manifest)| Self::of(manifest)))
     }
 
+    /// Takes the content of the [`Self::FILES`] of two folders of one node, and gives what the first must have in order to
+    /// know the later team and all closings of both. It gives `None` if that knows them, or is of another job.
+    pub fn unite(own: &[Vec<u8>], other: &[Vec<u8>], job_id: u64) -> Option<Vec<Vec<u8>>> {
+        let latest = |files: &[Vec<u8>]| {
+            let all = files.iter().filter_map(|it| manifest_format::decode(it, job_id).ok()?);
+            all.max_by_key(|&(sequence, _)| sequence)
+        };
+        let (_, theirs) = latest(other)?;
+        let Some((sequence, ours)) = latest(own) else { return Some(other.to_vec()) };
+        let (earlier, later) = if theirs.view.epoch > ours.view.epoch { (&ours, &theirs) } else { (&theirs, &ours) };
+        let mut united = later.clone();
+        united.close_like(earlier);
+        let age = |it: &JobManifest| (it.view.epoch, it.closings().count());
+        (ours.job == theirs.job && age(&united) > age(&ours))
+            .then(|| vec![manifest_format::encode(sequence + 1, &united, job_id); FILES.len()])
+    }
+
     pub(crate) fn of(manifest: JobManifest) -> Self {
         let (team, nodes, reading) = (incarnations_of_team(&manifest), nodes_of(&manifest), manifest.arguments.reading);
         Self {

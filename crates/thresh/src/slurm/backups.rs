@@ -48,7 +48,7 @@ impl Backups {
         nodes_here.insert(node);
         let (shared, id) = (shared.clone(), list.id);
         let (cleanup, placement) = (Cleanup { earlier: None, ..attempt.cleanup() }, attempt.placement.clone());
-        let (limit, in_out) = ((!is_needed).then(|| patience.clone()), disk.folder.saved_job()?);
+        let limit = (!is_needed).then(|| patience.clone());
         let begin = move || {
             let state = state_place::for_backups(&shared, is_needed)?;
             let folder_lock = state.lock(state.path(), Access::Shared)?;
@@ -64,21 +64,21 @@ impl Backups {
             }
             let room = state.free_bytes() / 2 / nodes_here.len() as u64;
             let disk = NodeDisk::open(&state, &placement, node)?;
-            let is_later = matches!(disk.folder.saved_job(), Ok(Some(it)) if is_later(&it, in_out.as_ref()));
-            let later_manifests = is_later.then(|| disk.folder.manifests()).transpose()?;
-            anyhow::Ok((Backup::new(disk, limit, room)?, later_manifests, state, locks))
+            let manifests = disk.folder.manifests().unwrap_or_default();
+            anyhow::Ok((Backup::new(disk, limit, room)?, manifests, state, locks))
         };
         let begun = if is_needed {
             unless_hung(job, begin)
         } else {
             patience.wait_for(begin).unwrap_or_else(|it| Err(it.into()))
         };
-        let (backup, later_manifests, state, locks) = match begun {
+        let (backup, manifests, state, locks) = match begun {
             Err(error) if !is_needed => return Ok(None).inspect(|_| warn_of_no_backup(&error)),
             begun => begun?,
         };
-        // OUT has been rolled back or damaged. Its manifest would be written over the only one that knows of later closings.
-        later_manifests.iter().try_for_each(|it| disk.folder.replace_manifests(it))?;
+        // OUT may have been rolled back or damaged. Its manifest would be written over the only one that knows of some closings.
+        let united = SavedJob::unite(&disk.folder.manifests()?, &manifests, attempt.placement.identity.mark().job);
+        united.iter().try_for_each(|it| disk.folder.replace_manifests(it))?;
         disk.backup = Some(backup);
         Ok(Some(Self { state, locks, server: list.server.clone(), has_streams, patience: patience.clone() }))
     }
@@ -111,9 +111,4 @@ impl Backups {
         }
         state.remove_if_unused();
     }
-}
-
-fn is_later(manifest: &SavedJob, other: Option<&SavedJob>) -> bool {
-    let age = |it: &SavedJob| (it.epoch, it.sources.iter().filter(|source| source.closed.is_some()).count());
-    other.is_none_or(|other| other.id == manifest.id && age(manifest) > age(other))
 }

@@ -170,6 +170,23 @@ fn a_stream_stays_closed_though_out_is_rolled_back() {
 }
 
 #[test]
+fn so_it_does_if_other_hosts_have_run_the_job_since() {
+    let sandbox = sandbox();
+    close_early(&sandbox, (0, [1, 2, 3]), || sandbox.copy_synced("out", "nightly"));
+    sandbox.copy_synced("nightly", "out");
+    for step in 1..3 {
+        let _elsewhere = start(&sandbox, (step, [4, 5, 6]), 99, STREAMS);
+        sandbox.wait_for_members("-o out", 3);
+        sandbox.run("submit -o out --stream late --no-close 1.fq");
+    }
+    let tasks = start(&sandbox, (3, [1, 2, 3]), 99, STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(tasks), [0; 3]);
+    sandbox.assert_same("out", "expected", "with the backups");
+}
+
+#[test]
 fn a_host_that_has_run_two_nodes_in_turn_has_one_backup() {
     let sandbox = sandbox();
     let first = start(&sandbox, (0, [1, 2, 3]), 99, STREAMS);
