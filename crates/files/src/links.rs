@@ -19,7 +19,7 @@ use rustix::process::geteuid;
 
 use crate::first_names;
 use crate::folder::{Folder, OTHERS_WRITE, ROOT, inode_of};
-use crate::privacy::{Audience, lets_others_rename};
+use crate::privacy::{Audience, may_be_renamed_unread};
 use crate::rights::{self, Right};
 
 /// The most symbolic links that are followed for one path. Linux has the same limit.
@@ -193,10 +193,18 @@ fn walk_and_look(
                 audience = audience.min(Audience::Group);
             }
         }
-        let admitted = Audience::with(right, &reached.metadata()?);
-        let may_be_renamed = || place.locate(".".as_ref()).metadata().is_ok_and(|it| lets_others_rename(&it));
-        if place.is_behind_unknown_link || admitted == Audience::User && may_be_renamed() {
+        let found = reached.metadata()?;
+        let admitted = Audience::with(right, &found);
+        if place.is_behind_unknown_link {
             audience = audience.min(admitted);
+        }
+        if admitted < Audience::All
+            && place
+                .locate(".".as_ref())
+                .metadata()
+                .is_ok_and(|folder| may_be_renamed_unread(&found, admitted, &folder))
+        {
+            audience = Audience::User;
         }
         if names.is_empty() {
             return Ok((place, reached, audience));

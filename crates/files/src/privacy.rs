@@ -79,8 +79,14 @@ fn narrowest() -> Option<(Audience, PathBuf)> {
     INPUTS.lock().values().min().cloned()
 }
 
-/// Whether another user is seen to be able to rename this user's files in a folder.
-pub(crate) fn lets_others_rename(folder: &Metadata) -> bool {
+/// Whether another user is seen to be able to rename something in a folder that they cannot read or enter. The group of one of
+/// this user's need not be that of the folder, which the results may get.
+pub(crate) fn may_be_renamed_unread(found: &Metadata, admitted: Audience, folder: &Metadata) -> bool {
+    let is_of_other_group = found.uid() == geteuid().as_raw() && found.gid() != folder.gid();
+    (admitted == Audience::User || admitted == Audience::Group && is_of_other_group) && lets_others_rename(folder)
+}
+
+fn lets_others_rename(folder: &Metadata) -> bool {
     let is_anothers = ![ROOT, geteuid().as_raw()].contains(&folder.uid()) && !is_unmapped_user(folder.uid());
     is_anothers || folder.mode() & OTHERS_WRITE != 0 && folder.mode() & STICKY == 0
 }

@@ -20,10 +20,13 @@ fn private_reads_that_a_neighbour_may_have_renamed_give_private_results() {
             for (name, mode) in [("out/private.fq", 0o600), ("out/closed/0.fq", 0o644), ("out/shared.fq", 0o640)] {
                 write(sandbox, name, &reads, USER, mode);
             }
+            write(sandbox, "out/own-group.fq", &reads, USER, 0o640);
+            lchown(sandbox.path("out/own-group.fq"), None, Some(USER)).unwrap();
             write(sandbox, "out/list", "out/shared.fq", USER, 0o600);
             for (number, (args, rights)) in [
                 (format!("{ASSEMBLE} out/private.fq"), rights),
                 (format!("{ASSEMBLE} --parts out/closed/0.fq"), rights),
+                (format!("{ASSEMBLE} out/own-group.fq"), rights),
                 ("reference out/private.fq".into(), rights),
                 ("count -t 1 out/private.fq".into(), rights),
                 (format!("{ASSEMBLE} --list out/list"), 0o044),
@@ -36,6 +39,18 @@ fn private_reads_that_a_neighbour_may_have_renamed_give_private_results() {
             }
         });
     }
+}
+
+#[test]
+fn they_stay_private_once_the_reads_are_gone_again() {
+    beside_a_neighbour(PROJECT, |sandbox| {
+        write(sandbox, "out/input.fq", &sandbox.read("0.fq"), USER, 0o600);
+        let command = format!("{ASSEMBLE} --keep-state --force -o out/run out/input.fq");
+        sandbox.run(&command);
+        neighbour_renames(sandbox, "out/input.fq", "out/private.fq");
+        sandbox.run(&command.replace("-k 21", "-k 31"));
+        assert_eq!(sandbox.path("out/run/contigs.fa").metadata().unwrap().mode() & 0o077, 0);
+    });
 }
 
 #[test]
