@@ -542,6 +542,7 @@ not in this repository, since the tests have taken their place.
 - [A rough `--genome-size` miscounted subgenomes that are close and heterozygous](rough-size-miscounts-close-heterozygous-subgenomes.md)
 - [A roughly right size drew advice to purge a sound assembly](roughly-right-size-draws-advice-to-purge-a-good-assembly.md)
 - [The rule for tandem arrays ended sound contigs](rule-for-arrays-ends-sound-contigs.md)
+- [After a run on other hosts, a restored OUT overwrote the closings in the backups](run-on-other-hosts-lets-a-restored-out-overwrite-the-backups.md)
 - [A running client of a grown job acknowledged unbound batches](running-client-of-a-grown-job-acknowledges-unbound-batches.md)
 - [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
@@ -607,6 +608,7 @@ not in this repository, since the tests have taken their place.
 - [A task of srun that was run again in its step exited with 0 at once](srun-task-that-is-run-again-exits-0-without-contigs.md)
 - [One attempt with another number of tasks lost the acknowledged reads of a job of srun](srun-with-other-task-count-loses-acknowledged-reads.md)
 - [A stale mount of the reads on one peer fails the job (open in part)](stale-mount-of-the-reads-on-one-host-fails-the-job.md)
+- [Scratch space that stalled made an upgraded job forget its reads](stalled-scratch-space-makes-an-upgraded-job-start-afresh.md)
 - [A spill that stalled made its node fall silent](stalled-spills-silence-a-node.md)
 - [Standard input was opened anew](standard-input-is-opened-again.md)
 - [A file on standard input lost reads if it was reached by a link, or was also open as another descriptor](standard-input-loses-reads-to-a-look-at-its-names.md)
@@ -696,6 +698,7 @@ not in this repository, since the tests have taken their place.
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [An upgrade without locks deletes a node's new record](upgrade-without-locks-deletes-the-record.md)
+- [An upgraded job of `srun` was stranded by the loss of its last old host](upgraded-job-is-stranded-by-the-loss-of-its-last-old-host.md)
 - [An upgraded job kept the misread scores of a BAM file](upgraded-job-keeps-misread-scores-of-a-bam.md)
 - [An upgraded job takes a changed file](upgraded-job-takes-a-changed-file-and-deletes-its-saved-reads.md)
 - [An upgraded stream that ends in an orphan could not be closed](upgraded-stream-that-ends-in-an-orphan-cannot-be-closed.md)

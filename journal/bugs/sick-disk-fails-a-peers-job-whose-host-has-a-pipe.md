@@ -10,7 +10,9 @@
 
 Without `--secret-file`, the secret is on that disk. One that is only full or read-only still gives it, and the node now joins by that: `a_peer_whose_disk_is_full_joins_by_the_secret_that_is_on_it`.
 
-**What no fix can do.** A process that cannot read the secret looks to the others like any stranger, whom they must keep out.
+The check for room still asked for two copies of a job of two beside a full disk, and for three of three. It now counts only the disks that have any room: `a_job_of_two_is_not_refused_for_one_full_disk`.
+
+**What no fix can do.** One sound disk cannot hold two copies of reads that only the sick host has: [a script](../../tests/known/hosts/full-disk-fails-a-job-of-two-whose-host-has-a-file.py) is expected to fail. A process that cannot read the secret looks to the others like any stranger, whom they must keep out.
 
 **Test.** `a_node_whose_disk_is_sick_from_the_start_supplies_its_pipe`, `a_pipe_is_compared_with_its_saved_reads_though_its_disk_is_sick` and
 `one_of_two_nodes_assembles_shared_files_if_the_others_disk_is_sick_from_the_start` all fail without the fix.

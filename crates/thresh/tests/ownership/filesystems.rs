@@ -193,3 +193,22 @@ fn a_peer_whose_disk_is_full_joins_by_the_secret_that_is_on_it() {
     assert!(sandbox.path("succeeded").exists());
     sandbox.assert_same("out", "expected", "beside a full disk");
 }
+
+#[test]
+fn a_job_of_two_is_not_refused_for_one_full_disk() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let (job, peers) = ("assemble -k 21 --min-count 1 --unitigs -t 1", crate::common::peer_addresses(2).join(","));
+    sandbox.run(&format!("{job} -o expected 0.fq"));
+    sandbox.run_with_own_mounts(&format!(
+        "mkdir state1 && mount -t tmpfs -o size=1m none state1 && touch mounted || exit
+         cat /dev/zero > state1/filler
+         peer() {{ thresh {job} --peers {peers} --rank $1 --host h$1 --job-name s --secret-file secret --state-dir state$1 -o out 0.fq; }}
+         peer 0 & peer 1 && touch succeeded; wait"
+    ));
+    if !sandbox.path("mounted").exists() {
+        return crate::common::skip_for_want_of("mount namespaces");
+    }
+    assert!(sandbox.path("succeeded").exists());
+    sandbox.assert_same("out", "expected", "beside a full disk");
+}

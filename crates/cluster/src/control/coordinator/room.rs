@@ -30,7 +30,9 @@ fn shortage(roster: &Roster) -> Option<String> {
     }
     // A node keeps no batch twice, so more room than for one copy is of no use.
     let one_copy: u64 = packed_by_content.values().sum();
-    let needed = one_copy * roster.config.spec.most_copies.min(roster.nodes()) as u64;
+    // The job goes on without a disk that is full.
+    let holders = free.values().flatten().filter(|&&bytes| bytes > 0).count().max(1);
+    let needed = one_copy * roster.config.spec.most_copies.min(holders) as u64;
     let usable = free.values().filter_map(|seen| Some(*seen.iter().max()?.min(&(one_copy * seen.len() as u64)))).sum();
     (usable < needed && roster.followers.len() == roster.nodes()).then(|| {
         format!(
