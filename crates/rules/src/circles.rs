@@ -11,7 +11,7 @@ pub const SHORTEST_CIRCLE: usize = 1000;
 const FAINT_RATIO: u64 = 4;
 
 /// Whether another unitig that ends at the junction of a loop shows that to be no molecule of its own. It may be one that the last
-/// round has set aside.
+/// round has set aside. A long one does so however thin it is, as the chromosome does that ends with an array of many units.
 pub fn leads_out(other: Coverage, of_loop: Coverage) -> bool {
-    FAINT_RATIO * other.mean_tenths() >= of_loop.mean_tenths()
+    other.kmers >= SHORTEST_CIRCLE as u64 || FAINT_RATIO * other.mean_tenths() >= of_loop.mean_tenths()
 }

@@ -42,3 +42,15 @@ fn the_reference_agrees_on_a_circle_whose_join_by_a_chimeric_read_is_refuted() {
     sample.assemble_like_reference("--long-reads long.fa");
     assert!(sample.circles() > 0);
 }
+
+#[test]
+fn an_array_of_many_units_at_the_end_of_a_chromosome_is_no_circle() {
+    let mut sample = Sample::new(1);
+    for unit in [1500, 2000, 3000] {
+        let chromosome = sample.random(40_000) + &sample.random(unit).repeat(8);
+        sample.read(&chromosome, 30);
+    }
+    sample.assemble_seed(1, "");
+    let table = sample.sandbox.read("out/contigs.tsv");
+    assert!(!table.contains("\tyes"), "{table}");
+}
