@@ -14,4 +14,26 @@
 
 **Cost.** Of 166 arrays that were rightly crossed, 24 now end a contig. Deep anchors are sent more mates.
 
-**Still open.** At 20x, 6 of 240 arrays of three short units lose one, for 28 before: `a_thinly_read_array_of_short_units_is_expected_to_lose_one`. That case was first part of the test above, and the fix does not reach it. At 0.4% of heterozygosity, 9 of 300 arrays still lose a unit, for 32 before. [The script](../../tests/known/genomes/array-of-a-heterozygous-sample-loses-a-unit.py) is expected to fail.
+**A second finder.** An independent tester of the answers, a model, found 22 of 60 arrays wrong in an inbred sample with inserts of 550. The rule had been tuned at 400. Longer inserts carry all mates of the anchor across the units' border out of the array, so its reads agree.
+
+**A second fix.** The search for a periodic stretch now goes on through a neighbour that has over 1.25 times the depth, and up to the greatest distance at which any extension finds that neighbour.
+`arrays_lose_no_unit_though_the_inserts_are_longer_than_they_are` fails without it.
+
+**A third fix.** In a heterozygous sample, the mates that skip a unit look like an allele with a deletion, and the shorter of two ways was taken. Of ways that differ by more than 94 bases, the longer is now taken, which is right whether the other is an allele or not.
+`mates_that_skip_the_second_unit_of_an_array_are_not_taken_for_an_allele` fails without it.
+
+The samples have 1,200 arrays of two to five units of 50 to 400 bases, with inserts of 400 to 700, at 20x to 60x. A third of them are 0.4% heterozygous.
+
+| Rule | Wrong, inbred | Wrong, heterozygous | Rightly crossed | Why not |
+|---|---|---|---|---|
+| Before | 43 | 24 | 252 | |
+| The second fix, from 1.4 times the depth | 2 | 22 | 250 | The new test still finds one of 90 |
+| That, and no alleles in a tandem repeat | 2 | 13 | 239 | It cuts the real human contig |
+| That, and always the longer way | 2 | 9 | 267 | Real heterozygous samples lose up to four fifths of their NGA50 |
+| That, and the longer way from 50 bases on | 2 | 8 | 271 | An anchor that may be an error costs up to 94, and would be preferred |
+| That, and the longer way from 90 on | 2 | 11 | 265 | |
+| **From 1.25 times the depth, and from 94 bases on** | **1** | **11** | **258** | |
+
+Heterozygous ordinary samples lose up to 0.8% of their auNG.
+
+**Still open.** About one array in 800 loses a unit in an inbred sample, and one in 35 in a heterozygous one, mostly where a unit has an allele or under 94 bases. [The script](../../tests/known/genomes/array-of-a-heterozygous-sample-loses-a-unit.py) is expected to fail. The case at 20x, which was too, now passes.

@@ -3,20 +3,30 @@
 //! A mate is placed on the first unit that it matches, so an extension leaves an array too early unless single reads span that.
 //! An array of two units is still crossed, by the anchor of one copy that lies across their border.
 
-use super::PairRules;
+use super::{ConnectedEnd, Connection, Depth, PairRules};
 
 /// The length of the words by which the period of an array is found.
 const WORD: usize = 8;
 /// An array repeats at least so many bases in a row, or k-1 if those are fewer.
 const LEAST_REPEATED: usize = 64;
+/// An anchor with over this percentage of its neighbour's depth may be passed more than once.
+const LEAST_PERCENT_OF_UNIT: i64 = 125;
 /// Few reads span an array unless they are longer by so many bases.
 const MARGIN_OF_READ: usize = 16;
 
 impl PairRules {
-    /// Whether an array that no read spans lies between two anchors that are `gap` bases apart. `bases` gives the last k-1 bases of
-    /// the first anchor, and up to so many of its extension.
-    pub(super) fn crosses_array(&self, gap: i32, bases: impl FnOnce(usize) -> Vec<u8>) -> bool {
-        let beyond = (gap + self.k as i32 - 1).max(0) as usize;
+    /// Whether an array that no read spans lies between an end and the neighbour of a connection, at the greatest distance that any
+    /// extension gives it. A neighbour that has more copies may be part of the array. `bases` gives the last k-1 bases of the anchor,
+    /// and up to so many of its extension.
+    pub(super) fn crosses_array(
+        &self,
+        ConnectedEnd { anchor, connections, .. }: ConnectedEnd,
+        by: &Connection,
+        bases: impl FnOnce(usize) -> Vec<u8>,
+    ) -> bool {
+        let gap = connections.iter().filter(|it| it.neighbour == by.neighbour).fold(by.gap, |gap, it| gap.max(it.gap));
+        let has_more_copies = 100 * by.depth.parts() > LEAST_PERCENT_OF_UNIT * self.depth(anchor).max(Depth::ONE).parts();
+        let beyond = (gap + self.k as i32 - 1 + if has_more_copies { by.kmers.into() } else { 0 }).max(0) as usize;
         let spanned = (self.kmers_per_read as usize + self.k - 1).saturating_sub(MARGIN_OF_READ);
         self.k - 1 + beyond > spanned && has_array(&bases(beyond), (self.k - 1).min(LEAST_REPEATED), spanned)
     }

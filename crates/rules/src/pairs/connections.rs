@@ -240,7 +240,7 @@ impl PairRules {
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere
             && !has_other_copies
-            && !self.crosses_array(by.gap, bases)
+            && !self.crosses_array(connected, by, bases)
     }
 
     /// How far the neighbour of an end lies from the anchor's other end. Gives `None` if it is the anchor itself, or covers it.

@@ -26,6 +26,8 @@ const INEXACT_BASES: i32 = 30;
 /// An anchor that is thinner than this may be an error. Each 32nd of a copy that it lacks costs so many bases.
 const THIN_DEPTH: Depth = Depth::percent(50);
 const THIN_BASES: i32 = 4;
+/// No doubt about one anchor costs so many bases. A way that is cheaper by more than that lacks part of the other.
+const MOST_BASES_OF_DOUBT: i32 = INEXACT_BASES + THIN_BASES * THIN_DEPTH.0 as i32;
 /// The lowest bits of a cost, in which hashes of the connections add up. They decide between ways of equal length.
 const TIE_BITS: u32 = 15;
 const COST_BITS: u32 = 30;
@@ -75,9 +77,15 @@ impl Branch {
     }
 
     /// The lesser branch is preferred. It is the cheaper way to where they meet, or else the one with more anchors, or the nearer.
+    ///
+    /// Of a long indel the longer allele is preferred. The shorter may be none, but the way of mates that skip a unit of a tandem array.
     pub(super) fn compare(&self, other: &Self) -> Ordering {
         let key = |it: &Self| (Reverse(it.anchors().len()), it.0[0] % (1 << COST_BITS));
-        self.meeting(other).map_or_else(|| key(self).cmp(&key(other)), |[own, others]| own.cmp(&others))
+        match self.meeting(other) {
+            Some([own, others]) if own.abs_diff(others) >> TIE_BITS > MOST_BASES_OF_DOUBT as u64 => others.cmp(&own),
+            Some([own, others]) => own.cmp(&others),
+            None => key(self).cmp(&key(other)),
+        }
     }
 }
 

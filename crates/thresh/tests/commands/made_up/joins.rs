@@ -130,13 +130,38 @@ fn assert_three_short_units_lose_none(seed: u64, units: std::ops::Range<usize>, 
 fn arrays_whose_units_are_too_short_for_anchors_lose_none() {
     assert_three_short_units_lose_none(1, 180..181, 80);
     assert_three_short_units_lose_none(2, 60..200, 40);
+    assert_three_short_units_lose_none(3, 60..200, 20);
 }
 
-/// This is open: see `journal/bugs/deeply-read-array-of-short-units-loses-a-copy.md`.
 #[test]
-#[should_panic = "arrays have lost bases"]
-fn a_thinly_read_array_of_short_units_is_expected_to_lose_one() {
-    assert_three_short_units_lose_none(3, 60..200, 20);
+fn arrays_lose_no_unit_though_the_inserts_are_longer_than_they_are() {
+    for (seed, insert) in SEEDS.into_iter().zip([500, 550, 700]) {
+        let (mut sample, mut copies) = (Sample::new(seed), [3, 4].into_iter().cycle());
+        let mut lengths = (150..200).step_by(7).cycle();
+        let (genome, probes) =
+            sample.with_arrays(30, 2500, |it| it.random(lengths.next().unwrap()).repeat(copies.next().unwrap()));
+        for _ in 0..genome.len() * 40 / 300 {
+            let (at, len) = (sample.rng.usize(..genome.len() - 1000), sample.rng.usize(insert - 100..insert + 100));
+            sample.read_fragment(&genome[at..at + len]);
+        }
+        sample.assemble_seed(seed, "");
+        let errors = sample.errors_of_distance(&genome, &probes);
+        assert!(errors.iter().all(|&it| it == 0), "{insert}: {errors:?}");
+    }
+}
+
+#[test]
+fn mates_that_skip_the_second_unit_of_an_array_are_not_taken_for_an_allele() {
+    for seed in SEEDS {
+        let (mut sample, mut lengths) = (Sample::new(seed), (110..350).step_by(6));
+        let (genome, probes) = sample.with_arrays(40, 2500, |it| it.random(lengths.next().unwrap()).repeat(2));
+        for haplotype in [sample.mutated(&genome, 250), genome.clone()] {
+            sample.read(&haplotype, 25);
+        }
+        sample.assemble_seed(seed, "");
+        let errors = sample.errors_of_distance(&genome, &probes);
+        assert!(errors.len() > 10 && errors.iter().all(|&it| it == 0), "{seed}: {errors:?}");
+    }
 }
 
 #[test]
