@@ -11,6 +11,7 @@ not in this repository, since the tests have taken their place.
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [CRAM of the archive profile stops a started job for memory](archive-cram-stops-a-started-job-for-memory.md)
 - [Archived long reads took a sound table out of the matrix](archived-long-reads-take-a-sound-table-out-of-the-matrix.md)
+- [An array of many units at the end of a chromosome was called a circular organelle](array-at-the-end-of-a-chromosome-is-called-circular.md)
 - [An array of twelve units was again written as one](array-of-twelve-units-is-again-written-as-one.md)
 - [The assembly of a named job was judged by the last sample's kept reads](assembly-of-a-named-job-is-judged-by-the-last-samples-reads.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
@@ -667,7 +668,7 @@ not in this repository, since the tests have taken their place.
 - [A thin link is blamed for half of what it costs, so its test fails on a crowded machine](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
 - [Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
-- [A thinly read hexaploid beside a contaminant gets far shorter contigs than from `4d8eec97` (open)](thin-hexaploid-beside-a-contaminant-gets-short-contigs.md)
+- [A thinly read hexaploid beside a contaminant got far shorter contigs than from `4d8eec97`](thin-hexaploid-beside-a-contaminant-gets-short-contigs.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
 - [Thin DNA that resembles a deep plasmid was partly lost](thin-relative-of-a-plasmid-loses-more.md)
 - [Part of a stretch at 6x was lost in a polyploid (open in part)](thin-stretches-are-still-partly-lost.md)

@@ -35,5 +35,30 @@
 | A lone short anchor needs 60% of the depth for 88%, and 40% for 60% | Patchy covers 0.3 points more, of the 0.5 that it lacks |
 | The threshold of 2 again | Patchy covers no more, with 26 cuts for 21 |
 
-**Still open.** The even library has not met its goal. Of nine cuts that were traced, four are wrong bases within 60 of an anchor's open end, and five lie in repeats. A heterozygous PCR library keeps the threshold of 2.
-The patchy one has three times as many misjoins as with `4f0f696`, which were not traced, and covers a point less. Most of that is in short anchors that are too thin to be written alone, and writing them quadruples the cuts of wheat with deep families.
+**A fourth cause.** The false joins were traced, and nine of thirteen were forks at which an end had chosen an allele. The inbred sample passed for heterozygous, since thinly read variants of repeats have the length and the depth of alleles.
+But alleles part from each other, and such a variant from a far deeper branch. A third of their ends must now lie at forks of one copy. The share is 0.06 to 0.15 in these samples, and at least 0.75 in all heterozygous ones among 150, also of real reads.
+`the_variants_of_repeats_in_a_patchy_library_are_not_taken_for_alleles` fails without that.
+
+**A fifth cause.** The bubbles of PCR's errors were then no longer merged away, and the test of the second cause found 181 wrong 31-mers, where it allows 150. In a pile, the two overlapping mates of one fragment made a fork beside any number of true reads. Three reads now outvote two.
+`two_reads_make_a_fork_beside_two_others_but_not_beside_three` asks the rule itself.
+
+| Six patchy samples of 3 Mb | Covered | Exact auNG | Cuts a Mb | False joins |
+|---|---|---|---|---|
+| `4f0f696` | 90.3 | 6,778 | 30.5 | 6 |
+| Before these two fixes | 89.9 | 6,276 | 17.4 | 13 |
+| Alleles only where they are found, as in a mostly inbred line | 89.8 | 6,251 | 22.1 | 10 |
+| No alleles | 90.0 | 6,108 | 18.5 | 4 |
+| **That, and three reads outvote two** | **90.0** | **6,126** | **17.7** | **4** |
+| That, and one read refutes two | 89.9 | 6,051 | 18.3 | 4 |
+| A round at k=43 for the piles, as `4f0f696` had, before the two fixes | 90.2 | 6,930 | 39.9 | 22 |
+
+**Still open.** The patchy library covers 0.4 points less than with `4f0f696`, which has nearly twice its cuts. A heterozygous PCR library keeps the threshold of 2.
+The even library has 2.9 cuts a Mb for 0.9, in six samples. The change behind that is the rebuilt cleaning of 50139cd7, which spares a branch unless another has four times its count, where twice was enough.
+An error of PCR in two overlapping mates and their duplicates has a count of 4, on both strands. Most such cuts are single wrong bases near an end of a contig, or in a repeat.
+
+| Tried on the even library | Cuts a Mb |
+|---|---|
+| Twice is enough for a thin branch, in the round at k=25 | 2.2 |
+| That in the last round too | 2.2 |
+| That, and no variant of a repeat is spared; it covers 0.2 points less | 2.2 |
+| Bridges of up to 128 k-mers, as `4f0f696` had | 2.9 |

@@ -65,6 +65,9 @@ const OWN_PEAKS: [OwnPeak; 3] = [
 const LEAST_DIVERGENCE_WITH_ALLELES: f64 = 0.01;
 /// Such a peak is looked for only if the shared k-mers have this depth at k=63. In thinner reads, evenly spread alleles seem to crowd together.
 const LEAST_SHARED_DEPTH: f64 = 12.0;
+/// One wide peak is taken for [uneven reads](Guess::of_uneven_reads) only from this depth on. In thinner reads, the peaks of a
+/// genome and a contaminant run together too, and their fullest point is thinner than the genome.
+const LEAST_UNEVEN_DEPTH: f64 = 9.0;
 
 /// What is known of the reads before their k-mers are counted.
 pub struct ReadFacts<'a> {
@@ -131,6 +134,9 @@ impl Guess {
     /// The right guess, if this one has taken the thinner half of one wide peak for alleles. Those would take a greater share of the
     /// k-mers at a greater k.
     fn of_uneven_reads(self, facts: &ReadFacts) -> Option<Self> {
+        if self.depth(facts, 2 * KS[0] + 1) < LEAST_UNEVEN_DEPTH {
+            return None;
+        }
         let (depths, guessed) = (Depths::new(&facts.spectrum(KS[0]), 1), self.depth(facts, KS[0]));
         let fullest = depths.fullest(AMPLE_COUNT as f64)? - SHIFT_OF_PEAK;
         let has_peak = depths.peaks(|_| 1.0).iter().any(|it| AT_PEAK.contains(&((it.0 - SHIFT_OF_PEAK) / guessed)));

@@ -167,7 +167,8 @@ impl Piling {
     /// since the duplicates of PCR share its errors.
     ///
     /// The first arm and then the second are extended by each base on which two reads agree. A read that is outvoted for the
-    /// second time stops voting. Where two bases each have two votes, both go on, each with only the reads that have it.
+    /// second time stops voting. Two reads are outvoted by three, since they may be the overlapping mates of one fragment. Where several
+    /// bases are not outvoted, all go on, each with only the reads that have it.
     pub fn spell(self, pile: &mut Vec<PiledRead>, mut visit: impl FnMut([Arm; 2])) {
         let is_one_sided = pile.iter().all(|it| it.is_forward == pile[0].is_forward);
         let is_shallow = pile.iter().all(|it| it.levels[1] <= SHALLOW_LEVEL);
@@ -216,7 +217,8 @@ impl Voters {
         arm.extend_from(longest, at);
         let mut votes = [0_u64; 4];
         arms().filter(|it| at < it.1.len).for_each(|(read, it)| votes[usize::from(it.base(at))] |= 1 << read);
-        let taken = (0..).zip(votes).filter(|(_, reads)| reads.count_ones() > 1);
+        let least = votes.iter().map(|reads| reads.count_ones()).fold(2, u32::max).min(3);
+        let taken = (0..).zip(votes).filter(|(_, reads)| reads.count_ones() >= least);
         let forks = taken.clone().count();
         if forks == 0 {
             return visit(arm, self);
@@ -248,5 +250,19 @@ mod tests {
             bases
         };
         assert_eq!([[70, 81], [75, 76]].map(spelt), [0, 64], "two independent reads are spelt up to their difference");
+    }
+
+    #[test]
+    fn two_reads_make_a_fork_beside_two_others_but_not_beside_three() {
+        let sequences = |reads: usize| {
+            let read = |at: usize| {
+                let arms = [0, 1].map(|side| Arm { words: [side, u64::from(at < 2) * side, 0, 0], len: 60 + at });
+                PiledRead::new(arms, [reads as u8; 2], 4)
+            };
+            let mut sequences = 0;
+            Piling { times: 1, most_level: 8 }.spell(&mut Vec::from_iter((0..reads).map(read)), |_| sequences += 1);
+            sequences
+        };
+        assert_eq!([4, 5].map(sequences), [2, 1]);
     }
 }

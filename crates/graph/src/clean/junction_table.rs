@@ -245,7 +245,7 @@ impl JunctionTable {
         for at in self.present(0..self.ends.len()) {
             let is_beside = |&other: &usize| self.ends[other].has(ENTERS) == self.ends[at].has(ENTERS);
             let all = std::iter::once(at).flat_map(|at| self.present(self.junction_of(at)));
-            survey.add_end(coverage(at), all.filter(is_beside).map(coverage));
+            survey.add_end(coverage(at), all.filter(is_beside).map(coverage), k);
         }
         for at in (0..self.ends.len()).filter(|&at| self.stands_for_unitig(at)) {
             let (end, Edge { path, far }) = (&self.ends[at], self.edge(at));

@@ -74,7 +74,7 @@ pub fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, round: Optio
     graph.unitigs.iter().for_each(|unitig| unitig.add_to(&mut survey, k));
     if round.is_some_and(|it| it.has_pairs) {
         let ends = graph.map_ends(|unitig, _, branches| (unitig, branches));
-        ends.into_iter().for_each(|(unitig, branches)| survey.add_end(unitig, branches));
+        ends.into_iter().for_each(|(unitig, branches)| survey.add_end(unitig, branches.into_iter(), k));
     }
     survey.rules(&reads.options_of_short_ones(options), k, |k| reads.summary.kmers(k))
 }

@@ -39,6 +39,8 @@ pub struct DepthSurvey {
     depths: UnitigDepths,
     /// The unitigs of exactly k k-mers, which is what a single substitution makes, for each [`GcBin`].
     substitutions: BTreeMap<u8, Spectrum>,
+    /// Their ends at forks, by the mean count of all branches there together.
+    forks: Spectrum,
     by_gc: GcSurvey,
 }
 
@@ -69,8 +71,12 @@ impl DepthSurvey {
     }
 
     /// See [`UnitigDepths::add_end`]. Only the ends of a graph for pairs are added.
-    pub fn add_end(&mut self, unitig: Coverage, branches: impl IntoIterator<Item = Coverage>) {
-        self.depths.add_end(unitig, branches);
+    pub fn add_end(&mut self, unitig: Coverage, branches: impl Iterator<Item = Coverage> + Clone, k: usize) {
+        self.depths.add_end(unitig, branches.clone());
+        if unitig.kmers == k as u64 && branches.clone().count() > 1 {
+            let most = self.copy_tenths.map_or(u64::MAX, |copy_tenths| MOST_SURVEYED_COPIES * copy_tenths);
+            self.forks.add(most.min(branches.map(Coverage::mean_tenths).sum()), 1);
+        }
     }
 
     /// Adds the survey of other unitigs of the same graph.
@@ -78,6 +84,7 @@ impl DepthSurvey {
         self.unitigs += other.unitigs;
         self.depths.merge(&other.depths);
         other.substitutions.iter().for_each(|(&bin, more)| self.substitutions.entry(bin).or_default().merge(more));
+        self.forks.merge(&other.forks);
         self.by_gc.merge(&other.by_gc);
         self
     }
@@ -99,6 +106,12 @@ impl DepthSurvey {
         ranges.map(|percents| within(&corrected, copy_tenths, percents))
     }
 
+    /// Whether a third of the ends of so many supposed alleles lie at forks of one copy. Where the coverage is patchy, the
+    /// variants of a repeat are as thin, but they part from a far deeper branch. A survey without ends cannot tell.
+    fn forks_suit_alleles(&self, alleles: u64, copy_tenths: u64) -> bool {
+        self.forks.at_least(0) == 0 || 3 * within(&self.forks, copy_tenths, (0, 135)) >= 2 * alleles
+    }
+
     /// The bias is measured on the main peak, which is that of the alleles in a highly heterozygous diploid.
     fn gc_bias(&self, copy_tenths: u64, is_heterozygous: bool) -> GcBias {
         let is_of_alleles = is_heterozygous
@@ -112,7 +125,8 @@ impl DepthSurvey {
     pub fn rules(&self, options: &Options, k: usize, occurrences: impl Fn(usize) -> u64) -> PairRules {
         let (copy_tenths, fits_size) = self.depths.copy_tenths(k, self.copy_tenths, options.genome_size);
         let [half_depth, full_depth] = self.substitutions(copy_tenths);
-        let has_alleles = half_depth >= LEAST_ALLELES.max(self.depths.kmers() / MOST_KMERS_PER_ALLELE);
+        let has_alleles = half_depth >= LEAST_ALLELES.max(self.depths.kmers() / MOST_KMERS_PER_ALLELE)
+            && self.forks_suit_alleles(half_depth, copy_tenths);
         let outnumber = has_alleles && 3 * half_depth > full_depth;
         // Where coverage is thin, chance and errors give many single-copy unitigs half of their expected depth.
         let is_heterozygous = outnumber && (copy_tenths >= THIN_TENTHS || 2 * half_depth > 3 * full_depth);

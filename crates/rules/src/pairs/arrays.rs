@@ -25,7 +25,8 @@ impl PairRules {
         bases: impl FnOnce(usize) -> Vec<u8>,
     ) -> bool {
         let gap = connections.iter().filter(|it| it.neighbour == by.neighbour).fold(by.gap, |gap, it| gap.max(it.gap));
-        let has_more_copies = 100 * by.depth.parts() > LEAST_PERCENT_OF_UNIT * self.depth(anchor).max(Depth::ONE).parts();
+        let has_more_copies =
+            100 * by.depth.parts() > LEAST_PERCENT_OF_UNIT * self.depth(anchor).max(Depth::ONE).parts();
         let beyond = (gap + self.k as i32 - 1 + if has_more_copies { by.kmers.into() } else { 0 }).max(0) as usize;
         let spanned = (self.kmers_per_read as usize + self.k - 1).saturating_sub(MARGIN_OF_READ);
         self.k - 1 + beyond > spanned && has_array(&bases(beyond), (self.k - 1).min(LEAST_REPEATED), spanned)

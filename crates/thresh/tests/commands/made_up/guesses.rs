@@ -21,6 +21,19 @@ impl Sample {
         }
     }
 
+    /// Adds short fragments with the errors and duplicates of PCR. Their number in each kilobase is log-normal, with this median and σ.
+    fn read_after_pcr(&mut self, genome: &str, fragments: f64, sigma: f64) {
+        for start in (0..genome.len() - 2000).step_by(1000) {
+            let normal = (0..12).map(|_| self.rng.f64()).sum::<f64>() - 6.0;
+            for _ in 0..(fragments * (sigma * normal).exp()) as usize {
+                let (at, len) = (start + self.rng.usize(..1000), self.rng.usize(160..360));
+                let fragment = self.mutated(&genome[at..at + len], 3000);
+                let copies = 1 + usize::from(self.rng.usize(..7) == 0);
+                (0..copies).for_each(|_| self.read_fragment(&fragment));
+            }
+        }
+    }
+
     /// Gives `run.json`, and whether the graph was built again.
     fn assemble_and_tell(&self, options: &str) -> (Value, bool) {
         self.write_reads();
@@ -218,15 +231,7 @@ fn errors_that_pcr_has_duplicated_seldom_get_into_the_contigs() {
     for seed in 1..=3 {
         let mut sample = Sample::new(seed);
         let genome = sample.blocks_of_repeats(20).concat();
-        for start in (0..genome.len() - 2000).step_by(1000) {
-            let normal = (0..12).map(|_| sample.rng.f64()).sum::<f64>() - 6.0;
-            for _ in 0..(70.0 * (0.7 * normal).exp()) as usize {
-                let (at, len) = (start + sample.rng.usize(..1000), sample.rng.usize(160..360));
-                let fragment = sample.mutated(&genome[at..at + len], 3000);
-                let copies = 1 + usize::from(sample.rng.usize(..7) == 0);
-                (0..copies).for_each(|_| sample.read_fragment(&fragment));
-            }
-        }
+        sample.read_after_pcr(&genome, 70.0, 0.7);
         sample.assemble_seed(seed, "");
         let (truth, contigs) = (both_strands(&[genome]), sample.sequences("out/contigs.fa"));
         wrong += kmers(&contigs).difference(&kmers(&truth)).count();
@@ -246,5 +251,32 @@ fn a_diploid_is_written_once_beside_a_contaminant_at_half_of_its_depth() {
         let (run, is_redone) = sample.assemble_and_tell("");
         assert_near(&run, "contig_bases", genome.len() + contaminant.len(), 0.05);
         assert!(is_redone, "the contaminant of sample {seed} has not misled the guess");
+    }
+}
+
+#[test]
+fn the_variants_of_repeats_in_a_patchy_library_are_not_taken_for_alleles() {
+    for seed in 1..=3 {
+        let mut sample = Sample::new(seed);
+        let genome = sample.blocks_of_repeats(20).concat();
+        sample.read_after_pcr(&genome, 70.0, 0.7);
+        assert_eq!(sample.assemble_seed(seed, "")["pairing"]["collapsed_alleles"], false, "{seed}");
+    }
+}
+
+#[test]
+fn a_thin_genome_and_its_contaminant_are_not_taken_for_one_uneven_peak() {
+    // These are the seeds at which the two make one wide peak.
+    for seed in [3, 4, 6] {
+        let mut sample = Sample::new(seed);
+        // A growing bacterium is read most deeply at its origin.
+        let (genome, contaminant) = (sample.random(600_000), sample.random(190_000));
+        for (part, coverage) in [7, 9, 10, 12, 14, 17, 22].into_iter().enumerate() {
+            sample.read_from(&genome[85_000 * part..], 85_000, coverage);
+        }
+        sample.read(&contaminant, 6);
+        let run = sample.assemble_seed(seed, "");
+        let depth = run["pairing"]["single_copy_depth"].as_f64().unwrap();
+        assert!((7.0..11.0).contains(&depth), "{seed}: one copy has {depth} at k={}", last_k(&run));
     }
 }
