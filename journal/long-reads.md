@@ -130,4 +130,4 @@ held k-mers 14. That search sends every k-mer of the contigs as soon as one cont
 
 At first a contig was held whole, and `--long-reads` added up to 48 MiB for each thread to the least memory. A contig of 25 Mb then took 94 of 108 MiB. [Pages](long-contigs.md) have replaced that allowance.
 
-In a repeat, a wrong base of a gap can be in upper case, since another copy's k-mer has it. [The script](../tests/known/genomes/wrong-bases-of-a-filled-gap-are-in-upper-case.py) is expected to fail.
+In a repeat, a wrong base of a gap was often in upper case, since another copy's k-mer has it. [The long reads must now be sure too](bugs/wrong-bases-of-a-filled-gap-are-in-upper-case.md).

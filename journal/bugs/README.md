@@ -160,6 +160,7 @@ not in this repository, since the tests have taken their place.
 - [`evaluate` called an assembly complete that lacked a thin nucleus, even if the size was given](evaluate-ignored-the-size-of-a-thin-nucleus.md)
 - [`evaluate --force` into a used OUT judged by the last sample's kept reads](evaluate-into-a-used-out-takes-the-last-samples-reads.md)
 - [`evaluate` lowered its threshold to a trace of other DNA or into uneven errors, and lost a true warning](evaluate-lowered-its-threshold-to-a-trace.md)
+- [Among repeats, the QV is too high and the amounts are too low (open)](evaluate-misses-flaws-among-repeats.md)
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
 - [`evaluate` overlooked a lost or doubled subgenome](evaluate-overlooks-a-lost-or-doubled-subgenome.md)
 - [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
@@ -326,6 +327,7 @@ not in this repository, since the tests have taken their place.
 - [A very long gap exceeded the memory](long-gap-exceeds-memory.md)
 - [Long reads were placed by sequence of several copies](long-reads-drop-copies-of-a-tandem-duplication.md)
 - [Very deep long reads in a pipe exceed `--memory` (open)](long-reads-in-a-pipe-exceed-memory.md)
+- [Long reads make a few false joins (open)](long-reads-make-a-few-false-joins.md)
 - [The long reads of a relative were used](long-reads-of-a-relative-are-now-used.md)
 - [Long reads of another variety give the contigs their structure (open in part)](long-reads-of-another-variety-give-their-structure.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
@@ -741,5 +743,6 @@ not in this repository, since the tests have taken their place.
 - [The workflow took R's NA for a file](workflow-takes-na-for-a-file.md)
 - [The workflow waited for ever under Slurm](workflow-waits-for-ever-under-slurm.md)
 - [The workflow wrote through a colleague's link](workflow-writes-through-a-colleagues-link-in-out.md)
+- [Most wrong bases of a filled gap were in upper case](wrong-bases-of-a-filled-gap-are-in-upper-case.md)
 - [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
 - [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)

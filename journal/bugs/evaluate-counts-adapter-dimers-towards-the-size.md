@@ -13,4 +13,4 @@ To leave out all such k-mers that an assembly lacks would lose a satellite that 
 
 **Cost.** None. The few k-mers that lie across an index, and those of unknown adapters, still count.
 
-**What is left.** Among repeats the QV is too high, since a wrong base there often gives a k-mer that another copy has. The same reads and assembly arise if that base is right, so no count of k-mers can tell.
+**What is left.** Among repeats [the QV is too high](evaluate-misses-flaws-among-repeats.md).

@@ -14,4 +14,7 @@ The first fix parsed the arguments again, and refused a small FASTA file that di
 
 **Test.** `an_assembly_among_the_reads_is_refused_wherever_it_stands_and_long_reads_are_not`, and `what_is_no_assembly_is_refused_by_name`.
 
-**Cost.** Very few long reads in FASTA must be left out, or come through a pipe, which is not looked at. A larger assembly that was cut into even pieces passes for reads.
+**Cost.** Very few long reads in FASTA must be left out, or come through a pipe, which is not looked at.
+
+**What is left.** A larger assembly that was cut into even pieces passes for reads. It is the very file that 1x of accurate long reads can be, and those are a sound input.
+[The script](../../tests/known/genomes/assembly-in-even-pieces-passes-for-long-reads.py) is expected to fail.

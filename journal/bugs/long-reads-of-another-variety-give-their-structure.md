@@ -12,5 +12,17 @@
 
 **Cost.** Real long reads whose errors recur more than that allows would not be used. None were at hand.
 
+**A stricter line was tried.** These are the percentages of the anchors that the reads' genome seems to have, for 5x of 1.5 Mb of *Arabidopsis*, with errors that prefer runs of one base:
+
+| The variety differs in | HiFi | Nanopore |
+|---|---|---|
+| Nothing | 99.8 | 100.3 |
+| 0.05% | 99.4 | 100.8 |
+| 0.1% | 96.8 | 95.3 |
+| 0.2% | 94.0 | 93.7 |
+
+To catch 0.1%, the line would have to be at 98%, where it is at about 92% for HiFi. The sample's own reads would then be refused if a third of their errors recurred, and no real reads were at hand to show that they do not.
+A line of 80% for heterozygous samples would suit two haplotypes, which give at least 89%. But four of which each has its own alleles can give 64%, as in a potato. So both lines stay.
+
 **Still open.** A variety under 0.25% apart passes, and so does one under 1.3% with noisy reads or a heterozygous sample. For one that differs only in its order there is no fix: both kinds of reads are then those of a sample with that order.
 [The script](../../tests/known/genomes/long-reads-of-another-variety-give-their-structure.py), at 0.1%, is expected to fail.

@@ -33,7 +33,7 @@ pub struct LongReadUse {
     pub joins: u64,
     /// The bases in those.
     pub filled_bases: u64,
-    /// Those of them that no short read supports, which are in lower case.
+    /// Those of them that no short read supports or the long reads are unsure of, which are in lower case.
     pub unsupported_bases: u64,
 }
 
@@ -62,7 +62,7 @@ impl LongReadUse {
         let errors = self.error_rate.map_or(String::new(), |rate| format!(", with about {:.2}% errors", 100.0 * rate));
         let done = match self.used {
             true => format!(
-                "they made {} and {}, and filled {} bp, of which {} are in lower case, since no short read supports them",
+                "they made {} and {}, and filled {} bp, of which {} are in lower case, since the reads leave them in doubt",
                 plural(self.cuts as usize, "cut"),
                 plural(self.joins as usize, "join"),
                 exact(self.filled_bases),

@@ -15,6 +15,8 @@ use super::votes::{Site, lone_votes, refute, tally};
 pub const FLANK_BASES: usize = 1500;
 /// The confidence of a base that a tile or a piece has.
 const SUPPORTED: u8 = u8::MAX;
+/// That of one which a tile has, but of which the reads are not [sure](SURE_OF_BASE). In a repeat, the tile may be another copy's.
+const AMBIGUOUS: u8 = SUPPORTED - 1;
 const HALF_ANCHOR: usize = ANCHOR_BASES / 2;
 /// The tip of a piece outvotes a noisy read, but not an accurate one.
 const TIP_WEIGHT: u16 = 8;
@@ -76,7 +78,7 @@ pub struct Fill {
     pub tips: [usize; 2],
     /// How many of those it has all the same.
     pub(super) agreed: [usize; 2],
-    /// The stretches that no short read supports.
+    /// The stretches that no short read supports, or of which the long reads are not sure.
     pub lower_case: Vec<Range<usize>>,
 }
 
@@ -106,7 +108,7 @@ impl Draft {
         aligned.push(Aligned::same(0..first.len(), backbone.read.weight()));
 
         let (depths, sites) = tally(first.len(), &aligned);
-        let confidence = |weight: u16| weight.min(u16::from(SUPPORTED) - 1) as u8;
+        let confidence = |weight: u16| weight.min(u16::from(AMBIGUOUS) - 1) as u8;
         let tips = [flanks[0].bases[hits[0] + 1..].to_vec(), reverse_complement(&flanks[1].bases[hits[1] + 1..])];
         let confidences = depths.into_iter().map(confidence).collect();
         let mut draft = Self { bases: first, confidences, margins: hits.map(|hit| hit + 1), tips, is_refuted };
@@ -166,19 +168,20 @@ impl Draft {
         self.confidences.splice(..done, confidences);
     }
 
-    fn unsupported(&self, within: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    /// The stretches whose confidence is less than this.
+    fn below(&self, least: u8, within: Range<usize>) -> impl Iterator<Item = Range<usize>> {
         let mut end = within.start;
         std::iter::from_fn(move || {
-            let start = end + self.confidences.get(end..within.end)?.iter().position(|&it| it != SUPPORTED)?;
-            end = start + self.confidences[start..within.end].iter().take_while(|&&it| it != SUPPORTED).count();
+            let start = end + self.confidences.get(end..within.end)?.iter().position(|&it| it < least)?;
+            end = start + self.confidences[start..within.end].iter().take_while(|&&it| it < least).count();
             Some(start..end)
         })
     }
 
-    /// The seeds whose tiles would have a base that is not yet supported, in order.
+    /// The seeds whose tiles would have a base that no tile has yet, in order.
     pub fn seeds(&self, tiling: Tiling) -> Vec<Seed> {
         let (half, mut done, mut seeds) = (tiling.bases() / 2, REACH, Vec::new());
-        for stretch in self.unsupported(0..self.bases.len()) {
+        for stretch in self.below(AMBIGUOUS, 0..self.bases.len()) {
             let first = done.max(stretch.start.saturating_sub(half));
             done = first.max(self.bases.len().saturating_sub(REACH).min(stretch.end + half));
             if first < done {
@@ -190,9 +193,9 @@ impl Draft {
         seeds
     }
 
-    /// Whether every base is supported.
+    /// Whether a tile or a piece has every base.
     pub fn is_done(&self) -> bool {
-        self.confidences.iter().all(|&it| it == SUPPORTED)
+        self.confidences.iter().all(|&it| it >= AMBIGUOUS)
     }
 
     /// The question of each seed.
@@ -245,7 +248,9 @@ impl Draft {
             }
             let place = around(centre.saturating_add_signed(shift).max(half));
             if self.bases.get(place.clone()) == Some(bases) {
-                self.confidences[place.start + TILE_EDGE..place.end - TILE_EDGE].fill(SUPPORTED);
+                for it in &mut self.confidences[place.start + TILE_EDGE..place.end - TILE_EDGE] {
+                    *it = if *it < SURE_OF_BASE || *it == AMBIGUOUS { AMBIGUOUS } else { SUPPORTED };
+                }
             }
         }
     }
@@ -257,7 +262,7 @@ impl Draft {
             common_prefix(&self.tips[0], &self.bases[start..=end + HALF_ANCHOR]),
             common_suffix(&self.tips[1], &self.bases[start - HALF_ANCHOR - 1..end]),
         ];
-        let unsupported = self.unsupported(start + agreed[0]..end - agreed[1]);
+        let unsupported = self.below(SUPPORTED, start + agreed[0]..end - agreed[1]);
         let lower_case = unsupported.map(|it| it.start - start..it.end - start).collect();
         (
             Fill { len: end - start, tips: self.tips.each_ref().map(Vec::len), agreed, lower_case },

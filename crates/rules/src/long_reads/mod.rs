@@ -15,7 +15,7 @@
 //! 5. **Fill** each gap with the [consensus](draft::Draft::new) of the reads that span it or reach into it, and of the two pieces.
 //!    The join is undone if those reads [refute](draft::Draft::is_refuted) the one that spans it.
 //! 6. **Polish** it by the [tiles], which are sampled k-mers of the short reads, in [`POLISHING_ROUNDS`] rounds. The bases that
-//!    no tile then matches are written in lower case.
+//!    no tile then matches are written in lower case, and so are those of which the long reads were not sure.
 //! 7. **[Spell](spelling)** each chain of joined pieces, from its lesser open end, and a circle from the first end of its least
 //!    piece. A piece that is joined to nothing is [left out](Options::leaves_out_covered_pieces) if it lies in a gap that was
 //!    filled. As always, the k-mers that no contig has become [alternates](crate::alternates).

@@ -92,7 +92,7 @@ pub struct Spelling {
     counted: [u64; 2],
     /// The unitigs that it holds whole. They share no k-mer.
     pub visits: Vec<Visit>,
-    /// The stretches that no short read supports.
+    /// The stretches that are in doubt.
     pub lower_case: Vec<Range<usize>>,
 }
 

@@ -120,6 +120,24 @@ fn long_reads_join_unitigs_too_but_are_only_counted_alone_or_for_plain_unitigs()
 }
 
 #[test]
+fn the_wrong_bases_of_gaps_in_repeats_are_in_lower_case() {
+    for seed in 1..4 {
+        let sandbox = Sandbox::new();
+        let sample = format!("--profile wheat --genome-size 1M --long-reads nanopore --long-coverage 3 --seed {seed}");
+        sandbox.run(&format!("simulate -t 2 -o reads {sample}"));
+        assemble(&sandbox, "short", PAIRS);
+        let figures = &assemble(&sandbox, "out", BOTH)["long_reads"];
+        let known = ["reads/genome.fa", "short/contigs.fa"].map(|file| records(&sandbox, file)).concat();
+        let known = both_strands(known.into_iter().map(|it| it.1));
+        let known: HashSet<_> = kmers(&known, 200).collect();
+        let contigs = Vec::from_iter(records(&sandbox, "out/contigs.fa").into_iter().map(|it| it.1));
+        let in_upper_case = kmers(&contigs, 200).filter(|it| it.iter().all(u8::is_ascii_uppercase));
+        assert_eq!(in_upper_case.filter(|it| !known.contains(it)).count(), 0, "seed {seed}");
+        assert!(3.0 * number(&figures["unsupported_bases"]) < number(&figures["filled_bases"]), "seed {seed}");
+    }
+}
+
+#[test]
 fn no_kmer_is_lost_and_the_files_agree_on_every_letter_and_its_case() {
     let sandbox = plant("--genome-size 900k --seed 3 --long-reads nanopore --long-coverage 3");
     sandbox.run("simulate -t 2 -o mates --profile plant --genome-size 900k --seed 3 --mate-pairs 8k --coverage 10");
