@@ -450,6 +450,7 @@ not in this repository, since the tests have taken their place.
 - [A paused host exited with 0 beside the contigs of another host's differing copy](paused-host-succeeds-with-the-contigs-of-another-hosts-copy.md)
 - [A host that was away exited with 0 for the evaluation of another host's copy of the assembly](paused-host-succeeds-with-the-evaluation-of-another-hosts-assembly.md)
 - [A paused job said why again and again](paused-job-says-why-again-and-again.md)
+- [A peer without its folder let a kept stream replace another sample's result](peer-without-its-folder-replaces-another-samples-result.md)
 - [A peer without its record assembled the kept stream of the last sample](peer-without-its-record-assembles-the-kept-stream.md)
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
 - [`--peers` with the hosts in another order drew a new job beside the saved one](peers-in-another-order-draw-a-new-job-without-a-word.md)

@@ -10,6 +10,7 @@ use thresh_files::FirstOut;
 
 use crate::args::Job;
 use crate::pipe_memory::PipeMemory;
+use crate::record::Receipt;
 use crate::resources::{NODES_FOR_A_STREAM, Resources};
 use crate::{machine, memory, output};
 
@@ -74,6 +75,7 @@ pub fn configure(
         out: std::path::absolute(&job.assembly.out)?,
         first_out: FirstOut::of(&job.assembly.out).ok(),
         objection: None,
+        streams_of_results: if cluster.peers.is_some() { Receipt::streams_named_by(job) } else { Default::default() },
         resumed: None,
         force: job.assembly.force,
         forfeited: None,

@@ -409,6 +409,7 @@ impl Follower {
             has_lost_record: self.config.has_lost_record,
             kept_job: self.config.resumed.filter(|&(_, keeping)| keeping == crate::Keeping::Kept).map(|(job, _)| job),
             means_saved_streams: self.config.means_saved_streams,
+            streams_of_results: self.config.streams_of_results.clone(),
             location: location.clone(),
             inputs: inputs.iter().cloned().map(Arc::new).collect(),
             out: self.out(),

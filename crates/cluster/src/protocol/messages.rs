@@ -60,6 +60,8 @@ pub(crate) struct Hello {
     pub kept_job: Option<u64>,
     /// See [`crate::Config::means_saved_streams`].
     pub means_saved_streams: bool,
+    /// See [`crate::Config::streams_of_results`].
+    pub streams_of_results: BTreeMap<String, Vec<crate::SourceChecksum>>,
     /// What it knows of the job, from earlier leaders or from its disk.
     pub manifest: Option<JobManifest>,
     /// The latest view that this process has been sent, if any.

@@ -273,6 +273,7 @@ impl Workload {
             cram_reference: None,
             first_out: None,
             objection: None,
+            streams_of_results: Default::default(),
             resumed: None,
             threads: self.threads,
             memory: if self.has_unequal_memory { UNEQUAL_MEMORY[incarnation as usize % 3] } else { self.memory },

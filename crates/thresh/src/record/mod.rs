@@ -44,6 +44,7 @@ pub use self::discard::{Cleanup, empty_into};
 pub use self::disk::{NodeDisk, Placement};
 pub use self::found::{Found, Scope, jobs_beside};
 pub use self::last_team::{LastTeam, Membership};
+pub use self::results::Receipt;
 use crate::args::Job;
 
 /// The format of a job's folder and of its record. The first release had neither.

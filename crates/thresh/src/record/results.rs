@@ -3,6 +3,7 @@
 //! Samples are often staged at one path in turn. Once a file is gone or a stream is closed, its name no longer says which
 //! reads a command means, but the receipt of a result that the command names does.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
@@ -55,6 +56,13 @@ impl Receipt {
             Some(Self { is_only_beside: !is_listed, ..Self::of(out)? })
         };
         job.task.evaluated().iter().filter_map(around).collect()
+    }
+
+    /// See [`thresh_cluster::Config::streams_of_results`]. The first release did not list the closings.
+    pub fn streams_named_by(job: &Job) -> BTreeMap<String, Vec<SourceChecksum>> {
+        let all = Self::named_by(job).into_iter().filter_map(|it| it.reads).filter(|it| !it.closings.is_empty());
+        let (streams, closings): (Vec<_>, Vec<_>) = all.map(|it| (it.streams, it.closings)).unzip();
+        streams.concat().into_iter().map(|name| (name, closings.concat())).collect()
     }
 
     /// `thresh reference` does not say what it has read, so its result counts as none.

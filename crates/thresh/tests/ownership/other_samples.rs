@@ -56,6 +56,27 @@ fn a_result_on_one_host_keeps_out_the_kept_reads_of_a_file_that_another_has_lost
 }
 
 #[test]
+fn so_it_does_those_of_a_stream_though_its_host_has_lost_its_folder() {
+    let sandbox = sandbox();
+    let start = |name: &str, args: &str| {
+        let words = format!("{ASSEMBLE} --job-name {name} --keep-state --state-dir {name}-state# {args}");
+        sandbox.start_peers(&words, &["", "--stream s", ""])
+    };
+    for (name, reads) in [("a", "0.fq"), ("b", "1.fq")] {
+        let (nodes, contact) =
+            (start(name, &format!("-o {name}#")), format!("--state-dir {name}-state0 --secret-file secret"));
+        sandbox.wait_for_members(&contact, 3);
+        sandbox.run(&format!("submit {contact} --stream s {reads}"));
+        assert_eq!(codes(nodes), [0; 3]);
+    }
+    ["a1", "a2", "b-state0"].iter().for_each(|it| fs::remove_dir_all(sandbox.path(it)).unwrap());
+    let contigs = sandbox.read("a0/contigs.fa");
+    assert_eq!(codes(start("b", "--force --use-saved-pipes -o a#")), [1; 3]);
+    assert_eq!(sandbox.read("a0/contigs.fa"), contigs);
+    assert_eq!(codes(start("b", "--force --use-saved-pipes -o b#")), [0; 3]);
+}
+
+#[test]
 fn a_peer_without_its_record_hears_that_its_stream_is_of_a_finished_job() {
     for lost in ["state1", "state1/job-*/node-1/record.json"] {
         let sandbox = sandbox();

@@ -358,7 +358,17 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
                 || is_in_doubt && is_named && !it.hello.means_saved_streams
         };
         let misfit = roster.misfit(manifest, node, &it.hello.inputs).filter(|_| own_inputs);
-        let reason = misfit.or_else(|| {
+        let is_of_other_sample = |source: &&Source| {
+            let closings = it.hello.streams_of_results.get(&source.declared.name);
+            (has_moved || has_missed_end) && closings.zip(source.closed).is_some_and(|(all, it)| !all.contains(&it))
+        };
+        let other_sample = closed().find(is_of_other_sample).map(|source| {
+            format!(
+                "the result that it would replace or evaluate was not made of the reads that the job has saved as {source}, \
+                 which may be another sample's; to use these all the same, choose another OUT or name a copy of the assembly"
+            )
+        });
+        let reason = misfit.or(other_sample).or_else(|| {
             Some(format!(
                 "an earlier run has saved and closed {}, and nothing shows that this command means the same reads; \
                      add --use-saved-pipes to assemble those, or remove the state folder on every host to give others",
