@@ -10,11 +10,28 @@
 
 | Other option | Why not |
 |---|---|
-| Compare the addresses that the names lead to | An IP address can be moved too |
+| Compare only the addresses that the names lead to | An IP address can be moved too |
 | Know a copied folder by its inode | A snapshot of a disk keeps that |
 
 **Test.** `neither_the_addresses_nor_the_folders_of_most_hosts_show_that_those_are_dead` sees no pause without the fix. `peers_that_have_all_left_resume_an_open_stream_on_other_hosts` has the ordinary move.
 
 **Cost.** A job of `--peers` with an open stream or `--serve` needs `--gone` if most of it was killed, and comes back on other hosts.
 
-**What stays open.** Spares that also have the old host names look like a restart, and can still split the job.
+## Spares with the old host names
+
+Another such tester gave the spares the old host names too, as machines from a template have, and the job split again.
+
+**Fix.** A host is known by its name and by the IP address from which it reaches the others. The manifest has a new field for that. One of an earlier version lacks it, and the name then decides.
+
+| Other option | Why not |
+|---|---|
+| `/etc/machine-id` | Clones of one image often share it, and containers may have none |
+| The kernel's boot id | Every power cut would need `--gone` |
+| The hardware address | Bridges, containers and InfiniBand may draw another at each start |
+
+**Test.** `machines_with_the_names_of_most_hosts_do_not_show_that_those_are_dead`.
+
+**Cost.** Such a job also needs `--gone` if most of it was killed, and two hosts come back with other IP addresses.
+
+**What no fix can do.** Two of three hosts fall silent, and two machines with their names and IP addresses then answer. In one history the hosts have rebooted, and the job must resume. In the other those are clones,
+and the hosts run on in a network that is cut off. A clone can have every byte of its original, so nothing that a node can read differs.

@@ -59,6 +59,7 @@ pub fn configure(
         node: 0,
         incarnation: 0,
         late_address: None,
+        ip: None,
         is_first_process: false,
         lacks_folder: false,
         is_folder_unread: false,

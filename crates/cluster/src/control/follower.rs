@@ -411,6 +411,7 @@ impl Follower {
             means_saved_streams: self.config.means_saved_streams,
             streams_of_results: self.config.streams_of_results.clone(),
             location: location.clone(),
+            ip: self.config.ip,
             inputs: inputs.iter().cloned().map(Arc::new).collect(),
             out: self.out(),
             out_path: if self.config.spec.own_inputs { self.config.out.display().to_string() } else { String::new() },

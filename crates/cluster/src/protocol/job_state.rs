@@ -4,6 +4,7 @@ use std::borrow::Borrow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -151,6 +152,9 @@ pub(crate) struct Process {
     /// A digest of its address, if the user has chosen that.
     #[serde(default)]
     pub address: Option<u64>,
+    /// See [`crate::Config::ip`].
+    #[serde(default)]
+    pub ip: Option<IpAddr>,
     /// Whether it has said that it leaves the job, or the user has said that it is gone.
     #[serde(default)]
     pub has_left: bool,

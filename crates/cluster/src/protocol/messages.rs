@@ -1,6 +1,7 @@
 //! What a node and its leader tell each other: heartbeats, and the job updates that answer them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ pub(crate) enum Past {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub location: Location,
+    /// See [`crate::Config::ip`].
+    pub ip: Option<IpAddr>,
     pub inputs: Vec<Arc<Declared>>,
     pub out: Out,
     /// The absolute path of that, if each node names its own inputs.

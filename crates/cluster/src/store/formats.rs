@@ -119,7 +119,7 @@ fn a_manifest_of_the_first_release_is_read_whole_and_written_in_the_present_form
 #[test]
 fn a_manifest_without_the_marks_of_blank_and_leaving_nodes_still_opens() {
     let earlier = MANIFEST
-        .replace(r#", "address": null, "has_left": false, "replaced": []"#, "")
+        .replace(r#", "address": null, "ip": null, "has_left": false, "replaced": []"#, "")
         .replace(r#" "audience": "All","#, "")
         .replace(r#", "is_blank": false"#, "");
     let rewrite = |text: &str| decode(&frame(text.as_bytes(), 99), 99).unwrap().map(|(_, it)| encode(0, &it, 99));

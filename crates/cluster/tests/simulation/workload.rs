@@ -257,6 +257,7 @@ impl Workload {
             node,
             incarnation,
             late_address: None,
+            ip: None,
             is_first_process: false,
             lacks_folder: false,
             is_folder_unread: false,

@@ -3,12 +3,13 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
 
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
 use thresh_cluster::{Phase, Role};
 
-use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, eventually};
+use crate::harness::{FILE, Job, Namespaces, Process, SAMPLE, STREAM, Setup, eventually};
 use crate::rig::{Event, Spot};
 
 #[test]
@@ -240,6 +241,38 @@ fn neither_the_addresses_nor_the_folders_of_most_hosts_show_that_those_are_dead(
         job.submitter(STREAM).succeeds();
         job.succeeds();
     }
+}
+
+/// Each spare has its host's name, and its folder too.
+#[test]
+fn machines_with_the_names_of_most_hosts_do_not_show_that_those_are_dead() {
+    if !Namespaces::are_available() {
+        return crate::skipping::skip_for_want_of("root, ip and nft");
+    }
+    let (mut job, machines) = (Setup::nodes(3).prepare(), Namespaces::new(5));
+    let command = |listed: [usize; 3], machine, words: &str| {
+        let (prefix, peers) = (machines.prefix(machine), listed.map(|it| machines.peers().swap_remove(it)).join(","));
+        let mut command = Command::new(&prefix[0]);
+        command.args(&prefix[1..]).arg(env!("CARGO_BIN_EXE_thresh")).args(words.split(' '));
+        command.args(["--peers", &peers, "--job-name=job", "--secret-file=secret"]);
+        command
+    };
+    let start = |job: &mut Job, listed: [usize; 3], node: usize| {
+        let words = format!("assemble --stream s -t 1 -o out-{node} --rank {node} --host host-{node}");
+        job.start_node_as(node, &mut command(listed, Some(listed[node]), &words));
+    };
+    let submit = |job: &Job| {
+        let mut command = command([0, 1, 2], None, &format!("submit --stream s --no-close {STREAM}"));
+        Process::start(command.current_dir(job.path("")), &job.path("submit.log")).succeeds();
+    };
+    (0..3).for_each(|node| start(&mut job, [0, 1, 2], node));
+    submit(&job);
+    job.kill([1, 2]);
+    (1..3).for_each(|node| start(&mut job, [0, 3, 4], node));
+    eventually("it asks for the user's word", || (0..3).find(|&node| job.node(node).output().contains("--gone 1-2")));
+    job.kill([1, 2]);
+    (1..3).for_each(|node| start(&mut job, [0, 1, 2], node));
+    submit(&job);
 }
 
 #[test]

@@ -186,12 +186,13 @@ impl Roster {
     }
 
     /// That process, if the node's follower is another while it may only be cut off. It is not if it has said that it leaves or is
-    /// said to be gone, or if the follower is on its host and has its address or its folder. Those two alone show nothing, since
+    /// said to be gone, or if the follower has its host's name and IP address, and its address or its folder. Less shows nothing, since
     /// a name can be moved and a folder copied. Where a launcher draws the ports, and ends the last run, the host or the folder will do.
     pub fn unconfirmed_predecessor(&self, job: u64, node: usize) -> Option<&Process> {
         let new = self.followers.get(&node)?;
         let former = self.latest_process(job, node).filter(|it| it.incarnation != new.incarnation)?;
-        let has_its_host = former.host == hash_of(&new.hello.location.host);
+        let has_its_host =
+            former.host == hash_of(&new.hello.location.host) && former.ip.is_none_or(|ip| new.hello.ip == Some(ip));
         let has_its_folder = new.report.job.is_none() && !new.is_blank(job);
         let is_in_its_place = match former.address {
             Some(address) => has_its_host && (has_its_folder || address == hash_of(&new.address)),
@@ -223,8 +224,17 @@ impl Roster {
                 let mut replaced = listed.map(|it| it.replaced.clone()).unwrap_or_default();
                 replaced.0.retain(|&it| it != incarnation);
                 replaced.0.extend(self.unconfirmed_predecessor(self.manifest().job, node).map(|it| it.incarnation));
-                let process =
-                    Process { since, incarnation, has_returned, host, moves, address, has_left: false, replaced };
+                let process = Process {
+                    since,
+                    incarnation,
+                    has_returned,
+                    host,
+                    moves,
+                    address,
+                    ip: follower.hello.ip,
+                    has_left: false,
+                    replaced,
+                };
                 processes.insert(node, process);
             }
         }

@@ -49,6 +49,7 @@ fn config() -> Config {
         node: 0,
         incarnation: 0,
         late_address: None,
+        ip: None,
         is_first_process: false,
         lacks_folder: false,
         is_folder_unread: false,
@@ -113,6 +114,7 @@ impl Leader {
     fn heartbeat_of(&self, node: usize, report: Report, manifest: Option<JobManifest>) -> Heartbeat {
         let location = Location { host: format!("host{node}"), rack: None };
         let hello = Some(Hello {
+            ip: None,
             unconfirmed_streams: Vec::new(),
             has_lost_record: false,
             kept_job: None,
