@@ -22,7 +22,14 @@ The copier waits for as long as bytes move, and needs no heartbeats. That is why
 
 The first version handed over a file that had been edited since the job began, and a tester's job mixed both versions and exited with 0. Now only a file with the job's first stamp is read without a team.
 
-**What stays open.** Two hosts that name the same file, and leave a paused job together, each count on the other. The job then waits for the file.
+Two hosts that named the same file, and left a paused job together, each counted on the other. A leaving node now asks up to 32 others which files they could hand over, and reads those that no host which stays has.
+If none answers, it reads only what no other host has named, so a job that is ended as a whole reads nothing.
+
+**Test.** `two_hosts_that_alone_have_a_file_hand_it_over_without_a_team`.
+
+**Cost.** Such a node waits up to 2 s for silent ones. Where each host has a copy of its own, only the first can be handed over without a team. That one is then read though other copies stay.
+
+## A thin link
 
 On a link of 5 to 10 kB/s, `a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats` fails in 4 of 200 seeds at `a13c4aef`. The logs of a later build show two ways.
 The node's questions to the others time out three times in a row, and it ends. Or teams take it back and lose it until the pause limit. No fix was tried.

@@ -149,7 +149,9 @@ impl Copier {
     /// Returns once each batch is on a node that stays, or no such node is left. That includes those of the files which only this
     /// host has. It gives up at the `deadline`, which it puts off while it advances.
     pub async fn hand_over(&self, node: Arc<NodeContext>, mut deadline: Instant) {
-        let (store, mut reading) = (&self.follower.store, pin!(self.read_own_files(node)));
+        let Some(manifest) = self.follower.manifest.latest() else { return };
+        let files = self.files_to_hand_over(&node, &manifest).await;
+        let (store, mut reading) = (&self.follower.store, pin!(self.read_own_files(node, manifest, files)));
         let (mut goal, mut has_read, mut has_verified, mut activity) = (Goal::HandedOver, false, false, None);
         loop {
             has_read = has_read || reading.as_mut().now_or_never().is_some();
@@ -170,15 +172,39 @@ impl Copier {
         }
     }
 
-    async fn read_own_files(&self, node: Arc<NodeContext>) {
-        let Some(manifest) = self.follower.manifest.latest() else { return };
-        let unread = own_files::unread(&node, &self.follower.progress.report(), &manifest);
-        if !unread.is_empty() {
+    /// The files that this leaving node may have to read, since no other host that stays could hand them over.
+    ///
+    /// Others that have named them may be leaving too, or be dead. They are counted on only if no node answers at all.
+    async fn files_to_hand_over(&self, node: &NodeContext, manifest: &JobManifest) -> Vec<Source> {
+        let mut files = own_files::unread(node, &self.follower.progress.report(), manifest);
+        let is_named_elsewhere = |file: &Source| own_files::is_named_elsewhere(&node.config, manifest, file);
+        let (rpc, mut answered) = (self.follower.rpc.unconnected(), 0);
+        let question = Request::Spare { job: manifest.job, request: SpareRequest::Files };
+        let mut asked = self.nodes_to_ask(manifest);
+        asked.truncate(MOST_TAKERS);
+        let ask = |node| rpc.call_unless_still(answer_limit(manifest), node, &question);
+        let mut answers = FuturesUnordered::from_iter(asked.into_iter().map(ask));
+        while files.iter().any(is_named_elsewhere)
+            && let Some(answer) = answers.next().await
+        {
+            if let Ok(Response::FilesAt(location, theirs)) = answer
+                && location.host != node.config.location.host
+            {
+                files.retain(|file| !theirs.contains(&file.id));
+                answered += 1;
+            }
+        }
+        files.retain(|file| answered > 0 || !is_named_elsewhere(file));
+        files
+    }
+
+    async fn read_own_files(&self, node: Arc<NodeContext>, manifest: JobManifest, files: Vec<Source>) {
+        if !files.is_empty() {
             let read = move |source| {
                 own_files::read(&node, &manifest, &source)
                     .unwrap_or_else(|error| tracing::warn!("cannot hand over the rest of {source}: {error}"))
             };
-            self.follower.scheduler.offload_apart(move || unread.into_iter().for_each(read)).await;
+            self.follower.scheduler.offload_apart(move || files.into_iter().for_each(read)).await;
         }
     }
 
@@ -211,7 +237,7 @@ impl Copier {
         let keys = replicas.iter().map(|it| (it.version.id, it.version.digest)).collect();
         let request = if verifies { SpareRequest::HoldsSound(keys) } else { SpareRequest::Holds(keys) };
         let question = &Request::Spare { job: manifest.job, request };
-        let limit = manifest.view.link_timeout.max(LEAST_LINK_TIMEOUT) / 2 + TIME_TO_VERIFY * u32::from(verifies);
+        let limit = answer_limit(&manifest) + TIME_TO_VERIFY * u32::from(verifies);
         let request = SpareRequest::KeepManifest(Box::new(manifest.clone()));
         let introduction = &Request::Spare { job: manifest.job, request };
         let ask = |node| async move {
@@ -341,6 +367,10 @@ impl Copier {
             SpareRequest::Holds(versions) | SpareRequest::HoldsSound(versions) => {
                 return store.holds(versions).map_or(refusal, |held| Response::HeldAt(config.location.clone(), held));
             }
+            SpareRequest::Files => {
+                let files = manifest.inspect(|it| own_files::originals(config, it)).unwrap_or_default();
+                return Response::FilesAt(config.location.clone(), files);
+            }
             SpareRequest::KeepRecords(records) => {
                 store.write(move |it| it.put_stream_records(records).map(|()| true), Durability::Write, limit).await
             }
@@ -359,4 +389,9 @@ impl Copier {
             _ => refusal,
         }
     }
+}
+
+/// How long another node may be silent when it is asked what it has.
+fn answer_limit(manifest: &JobManifest) -> Duration {
+    manifest.view.link_timeout.max(LEAST_LINK_TIMEOUT) / 2
 }

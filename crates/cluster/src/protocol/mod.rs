@@ -130,6 +130,8 @@ pub(crate) enum SpareRequest {
     KeepManifest(Box<job_state::JobManifest>),
     KeepRecords(StreamRecords),
     KeepBatch(BatchVersion, Bytes),
+    /// Which files could it hand over, if it had to leave?
+    Files,
 }
 
 impl Request {
@@ -192,4 +194,6 @@ pub(crate) enum Response {
     HeldAt(Location, FixedBitSet),
     /// The answer to [`SpareRequest::KeepBatch`] of a node that has no use for that version.
     Unwanted,
+    /// The answer to [`SpareRequest::Files`], with where the node runs.
+    FilesAt(Location, Vec<SourceId>),
 }

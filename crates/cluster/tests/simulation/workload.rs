@@ -40,6 +40,8 @@ pub struct Workload {
     pub threads: usize,
     /// Whether all hosts give the name of the first, as clones of one image do.
     pub have_hosts_one_name: bool,
+    /// A node that names the inputs of all others too.
+    pub names_all: Option<usize>,
     /// Whether a node that finds an earlier job on its disk cannot vouch for that job's streams.
     pub doubts_saved_streams: bool,
     /// How the name of every OUT begins.
@@ -170,6 +172,7 @@ impl Workload {
             threads: 1,
             first_closing: Duration::ZERO,
             have_hosts_one_name: false,
+            names_all: None,
             doubts_saved_streams: false,
             out: "out".to_owned(),
             has_shared_out: one_in(2),
@@ -251,7 +254,10 @@ impl Workload {
         let incarnation = fastrand::u64(..);
         let spill_dir = PathBuf::from(format!("spill-{incarnation}"));
         fs::create_dir(&spill_dir).unwrap();
-        let named = self.inputs.iter().filter(|input| input.named_by.is_none_or(|only| only == node));
+        let named = self
+            .inputs
+            .iter()
+            .filter(|input| input.named_by.is_none_or(|only| only == node || self.names_all == Some(node)));
         Config {
             spec: self.spec.clone(),
             node,

@@ -387,6 +387,30 @@ pub fn a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbea
     job
 }
 
+pub fn two_hosts_that_alone_have_a_file_hand_it_over_without_a_team() -> Script {
+    let mut job = job_of(7, |it| {
+        it.add_file(Some(2), it.reads.len() - 10);
+        it.cut_into(60);
+        it.names_all = Some(3);
+    });
+    job.afflict([2, 3], Some(Ailment::Slow(50)));
+    job.start_all();
+    job.wait_until("they read", |job| job.work_in(1).get("ingest").is_some_and(|&batches| batches > 5));
+    job.kill([0, 1, 5, 6]);
+    job.wait(seconds(3));
+    assert!(job.judge().copies().len() < 40);
+    match pick(&["together", "in turn", "one has crashed"]) {
+        "together" => take_away(&mut job, &[2, 3]),
+        "in turn" => [2, 3].into_iter().for_each(|node| take_away(&mut job, &[node])),
+        _ => {
+            job.destroy([3]);
+            take_away(&mut job, &[2]);
+        }
+    }
+    job.start_without([0, 1, 5, 6], &[2, 3]);
+    job
+}
+
 pub fn a_host_that_leaves_without_a_team_reads_the_rest_of_its_own_file() -> Script {
     let mut job = job_of(5, |it| {
         it.add_file(Some(2), it.reads.len() - 10);
