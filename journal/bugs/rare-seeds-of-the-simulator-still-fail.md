@@ -7,6 +7,7 @@
 | Seeds | What happened | Cause | Fix |
 |---|---|---|---|
 | 27013784, 27034505 | A client was told that its job had ended | It had been given the id of a job that no disk had yet, and that was drawn anew | A node names its job only once it has worked on it |
+| 52007292 | A client was told that the job has no such stream | It had been given the streams of a job that no disk had yet, and that was drawn anew | A node gives those only once it has saved the job, or has worked on it |
 | 27071559 | Half of the nodes found no leader for 10 s | A node did not call a leader that polled it while an earlier call, to that leader's old address, was open | It always answers a leader's poll with a heartbeat |
 | 27071728, 27071915 | A client got no answer for 20 s | Its one search for a relay met only nodes that had moved. Its pings went through the relay that another call had found, so it saw no fault | A waiting call takes any relay that is found |
 | 27022746 | A serving job stayed in doubt, though most of its team was there | By the log and by reading, the team was formed before all had found the new leader, and only a newcomer could end its doubt | A team in doubt is replaced once the rule of succession allows it |

@@ -451,7 +451,15 @@ impl Node {
         let latest = self.context.job_update.borrow().clone();
         let is_current =
             latest.outcome.is_some() || self.follower.contact.borrow().leader(&self.context.config).is_some();
-        if is_current { Response::JobUpdate(Box::new(latest)) } else { Response::NotLeader(None) }
+        // A job that no disk has may be drawn anew, and a client's stream would then be of no job.
+        let is_saved = self.follower.progress.report().job.is_some() || self.follower.manifest.has_saved(latest.job);
+        if !is_current {
+            Response::NotLeader(None)
+        } else if is_saved || latest.job == 0 || latest.outcome.is_some() {
+            Response::JobUpdate(Box::new(latest))
+        } else {
+            Response::Later(format!("node {} has not saved the job yet", self.context.config.node))
+        }
     }
 
     /// It makes a new connection, because an old one may lead to a process that has since been replaced.

@@ -263,7 +263,7 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
 const RACES: &[u64] = &[
     297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260, 43_044_360,
-    61_104_659,
+    51_017_370, 61_104_659,
 ];
 
 #[test]
@@ -294,6 +294,7 @@ fn seeds_with_batches_that_are_lost_for_good_pass() {
 fn seeds_in_which_a_client_once_took_a_job_that_was_never_saved_for_its_own_pass() {
     campaign::run_all(vec![27_013_784], &Run::Random);
     campaign::run_all(vec![27_034_505], &Run::Paired);
+    campaign::run_all(vec![52_007_292], &Run::Elastic);
 }
 
 #[test]
@@ -314,7 +315,6 @@ fn a_seed_in_which_a_leader_once_gave_way_to_its_own_group_passes() {
 /// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
 #[test]
 fn rare_seeds_are_expected_to_fail() {
-    expect_failure(52_007_292, &Run::Elastic, "the job has no such stream");
     expect_failure(51_017_370, &Run::Elastic, "has not saved a batch in time");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");

@@ -248,9 +248,14 @@ impl Script {
 
     /// Submits these batches, whether or not they have been acknowledged before.
     pub fn save(&mut self, ordinals: Range<usize>) -> Result<(), String> {
+        let port = self.start_to_save(ordinals);
+        self.await_exit(port)
+    }
+
+    pub fn start_to_save(&mut self, ordinals: Range<usize>) -> Port {
         let port = self.nodes().end;
         self.cluster.start_client(port, |client, judge| clients::submit_range(client, judge, 0, ordinals));
-        self.await_exit(port)
+        port
     }
 
     /// Starts a client that has one batch after the other acknowledged.

@@ -152,6 +152,7 @@ scenarios! {
     restarts::the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died: 12,
     restarts::a_job_that_has_lost_most_voters_and_most_of_its_team_goes_on_once_they_are_replaced: 6,
     restarts::a_closing_is_not_acknowledged_until_full_disks_recover: 3,
+    restarts::a_client_outlives_a_job_that_no_disk_has_saved: 8,
     restarts::the_first_of_two_hosts_may_come_back_empty: 20,
     sick_hosts::a_sick_host_is_named_and_left_out_until_it_recovers: 18,
     sick_hosts::a_sick_host_costs_at_most_twice_the_time_and_ten_seconds: 18,

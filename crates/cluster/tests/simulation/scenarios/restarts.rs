@@ -168,3 +168,17 @@ pub fn batches_that_could_not_be_read_at_the_start_are_found_later() -> Script {
     job.start([1]);
     job
 }
+
+pub fn a_client_outlives_a_job_that_no_disk_has_saved() -> Script {
+    let mut job = Script::new(&[0, 1, 2]);
+    job.afflict(0..3, Some(Ailment::Slow(20_000)));
+    job.start_all();
+    let client = job.start_to_save(0..1);
+    job.await_status("there is a team", |status| status.epoch > 0);
+    job.wait(seconds(2));
+    job.kill(0..3);
+    job.afflict(0..3, None);
+    job.start_all();
+    job.await_exit(client).unwrap();
+    job
+}
