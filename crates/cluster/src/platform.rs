@@ -196,6 +196,20 @@ pub(crate) fn disk_in(folder: &std::path::Path) -> Arc<dyn Disk> {
     Arc::new(folder.open().unwrap())
 }
 
+/// The same as a platform without a network.
+#[cfg(test)]
+pub(crate) fn platform_in(folder: &std::path::Path) -> Platform {
+    struct NoNetwork;
+
+    impl Network for NoNetwork {
+        fn dial<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+            unreachable!("a store makes no calls")
+        }
+    }
+
+    Platform::new(Arc::new(NoNetwork), disk_in(folder), Arc::new(thresh_exchange::Threads))
+}
+
 /// A file in a node's folder. NFS renames one that is deleted while it is open, and a cleaner may only move it, so its count
 /// of links does not always tell.
 struct NamedFile<F> {

@@ -4,7 +4,8 @@
 //! survives for as long as any node's disk does. Two things wait for it to be synced: a node's program does not start
 //! before the job's id is on its disk, and the closing of a stream is not acknowledged before it is on two hosts.
 //!
-//! Two files are written in turn, each with a sequence number and a checksum, so a power cut can tear only the newer.
+//! Two files are written in turn, each with a sequence number and a checksum, so a power cut can tear only the newer. The turn passes
+//! only with a sync.
 //!
 //! A node may come with the disk of another job of the same name. If it holds batches of that job, or batches whose
 //! manifest is lost, the folder is [left to them](Disk::begin_anew) before anything is written.
@@ -39,7 +40,7 @@ pub(crate) struct ManifestFile {
     synced: watch::Sender<Synced>,
     /// The job of the latest manifest on the disk.
     saved_job: Mutex<Option<u64>>,
-    /// The sequence number of the last write that succeeded. The lock is held while writing.
+    /// The sequence number of the last write that was synced, or that this process has found. The lock is held while writing.
     sequence: Mutex<u64>,
     /// The file that the last write which succeeded went to.
     latest_file: Mutex<Option<Arc<dyn File>>>,
@@ -227,10 +228,14 @@ impl ManifestFile {
                 let processes = Arc::make_mut(&mut manifest.arguments).processes.values_mut();
                 processes.for_each(|process| process.has_left |= process.incarnation == leaver);
             }
+            // An earlier process may have left its last write unsynced.
+            if *sequence > 0 && this.latest_file.lock().is_none() {
+                this.platform.disk.open(file_of(*sequence))?.sync()?;
+            }
             this.prepare_folder(manifest.job)?;
-            let next = *sequence + 1;
-            let file = this.write_file(next, &manifest, sync)?;
-            (*sequence, *this.latest_file.lock()) = (next, Some(file));
+            let file = this.write_file(*sequence + 1, &manifest, sync)?;
+            *sequence += u64::from(sync);
+            *this.latest_file.lock() = Some(file);
             *this.saved_job.lock() = Some(manifest.job);
             Ok(())
         };
@@ -250,7 +255,7 @@ impl ManifestFile {
     }
 
     fn write_file(&self, sequence: u64, manifest: &JobManifest, sync: bool) -> io::Result<Arc<dyn File>> {
-        let file = self.platform.disk.open(FILES[sequence as usize % 2])?;
+        let file = self.platform.disk.open(file_of(sequence))?;
         file.write_at(0, &manifest_format::encode(sequence, manifest, self.seed))?;
         if sync {
             file.sync()?;
@@ -258,6 +263,10 @@ impl ManifestFile {
         }
         Ok(file)
     }
+}
+
+fn file_of(sequence: u64) -> &'static str {
+    FILES[sequence as usize % 2]
 }
 
 /// What the manifest in a node's folder says that the batches there belong to.
@@ -416,4 +425,24 @@ fn read(disk: &dyn Disk, name: &str, seed: u64) -> io::Result<Option<(u64, JobMa
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
     manifest_format::decode(&bytes, seed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::platform::platform_in;
+
+    #[tokio::test]
+    async fn notes_that_are_not_synced_leave_the_last_synced_manifest_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = Arc::new(ManifestFile::open(platform_in(folder.path()), 1, 3).unwrap());
+        file.merge(JobManifest { job: 7, ..JobManifest::default() });
+        file.write(file.latest().unwrap(), true).await.unwrap();
+        let read = || std::fs::read(folder.path().join(file_of(1))).unwrap();
+        let synced = read();
+        file.note_success(3).await;
+        file.note_loss_of_touch().await;
+        assert!(read() == synced, "a power cut could now tear both files");
+        assert!(ManifestFile::open(platform_in(folder.path()), 1, 3).unwrap().latest().unwrap().has_lost_touch);
+    }
 }

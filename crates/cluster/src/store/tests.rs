@@ -2,23 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures_util::future::BoxFuture;
-use thresh_exchange::Threads;
-use thresh_transport::Stream;
-
 use super::*;
-use crate::platform::{Network, disk_in};
+use crate::platform::platform_in;
 use crate::source::{Declared, Pairing, SourceKind};
 
 const ID: BatchId = BatchId { source: 7, ordinal: 0 };
-
-struct NoNetwork;
-
-impl Network for NoNetwork {
-    fn dial<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
-        unreachable!("a store makes no calls")
-    }
-}
 
 /// A file whose reads first call a function, which may fail or hang.
 struct Flaky<F>(Arc<dyn File>, F);
@@ -46,8 +34,7 @@ impl<F: Fn() -> io::Result<()> + Send + Sync> File for Flaky<F> {
 }
 
 fn open(folder: &tempfile::TempDir, incarnation: u64) -> Store {
-    let disk = disk_in(folder.path());
-    Store::open(Platform::new(Arc::new(NoNetwork), disk, Arc::new(Threads)), incarnation, Arc::default()).unwrap()
+    Store::open(platform_in(folder.path()), incarnation, Arc::default()).unwrap()
 }
 
 #[tokio::test]
