@@ -195,6 +195,9 @@ pub struct Config {
     /// The streams among those inputs for which this command may mean other reads than an earlier run has saved. The
     /// job is not resumed if one of them is closed.
     pub unconfirmed_streams: Vec<String>,
+    /// The [`Client::pipe_checksums`](crate::Client::pipe_checksums) of the client that submits this process's pipes.
+    #[serde(skip)]
+    pub pipe_checksums: crate::PipeChecksums,
     /// Whether this node's folder no longer says which command began its job. The folders of others may.
     pub has_lost_record: bool,
     /// Whether the command says that it means the job's saved streams, even those that only other nodes name.

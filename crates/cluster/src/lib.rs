@@ -34,6 +34,7 @@ mod job;
 mod lookups;
 mod node;
 mod out;
+mod pipe_checksums;
 mod platform;
 mod protocol;
 mod provenance;
@@ -52,6 +53,7 @@ pub use client::{BATCHES_IN_FLIGHT, Client, ClientError, SavedBatch, Submission}
 pub use config::{Config, DiskRoom, FolderBeside, JobSpec, Keeping, Location, out_digest};
 pub use control::manifest::{SavedJob, reseed_manifest};
 pub use node::Node;
+pub use pipe_checksums::PipeChecksums;
 pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::{Outcome, Success};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};

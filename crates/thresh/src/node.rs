@@ -46,7 +46,7 @@ impl StandaloneNode {
         // Nothing else would tell the next job of `--peers` that this one is over. State that is kept is meant to be used again.
         let records_success = disk.placement.identity.launcher == Launcher::Peers && !disk.placement.keep_state;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
-        let client = client_beside(&config, &endpoint);
+        let (config, client) = client_beside(config, &endpoint);
         let (mut ended, place, disk) = (None, (config.node, config.threads), Arc::new(disk));
         let outcome = runtime_for(&config)?.block_on(async {
             // A node that keeps its reads must be able to resume the job, once the host with the results is lost.
@@ -70,10 +70,11 @@ impl StandaloneNode {
     }
 }
 
-/// The client with which a node's process submits its pipes.
-pub fn client_beside(config: &Config, endpoint: &Arc<Endpoint>) -> Arc<Client> {
+/// The client with which a node's process submits its pipes, and the configuration of a node that hears what they have brought.
+pub fn client_beside(config: Config, endpoint: &Arc<Endpoint>) -> (Config, Arc<Client>) {
     let patience = config.pause_limit + TIME_TO_GATHER;
-    Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, patience))
+    let client = Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, patience);
+    (Config { pipe_checksums: client.pipe_checksums.clone(), ..config }, Arc::new(client))
 }
 
 /// The runtime for a node's connections. It has at least two threads, so that one busy task cannot stop the node's

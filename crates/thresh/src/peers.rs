@@ -135,7 +135,8 @@ fn run_without_folder(
     compare_pipes(&mut pipes, &config, &listener, secret_file)?;
     config.unconfirmed_streams.extend(pipes.unread());
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint));
-    let (client, threads, mut ended) = (node::client_beside(&config, &endpoint), config.threads, None);
+    let (config, client) = node::client_beside(config, &endpoint);
+    let (threads, mut ended) = (config.threads, None);
     let outcome = runtime.block_on(pipes.feed_beside(&client, async {
         let (disk, folder) = (Arc::new(disk), StateDir::path_of(job));
         let (node, outcome) =

@@ -59,6 +59,7 @@ pub fn configure(
         node: 0,
         incarnation: 0,
         late_address: None,
+        pipe_checksums: Default::default(),
         ip: None,
         is_first_process: false,
         lacks_folder: false,

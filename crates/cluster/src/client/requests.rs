@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::retries::{ClientError, Retries};
 use super::routes::Routes;
 use crate::greeting::{Greeting, Stranger};
+use crate::pipe_checksums::PipeChecksums;
 use crate::platform::Network;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::Outcome;
@@ -48,6 +49,8 @@ pub struct Client {
     is_interrupted: AtomicBool,
     /// The id of the first job that it has asked for the directory.
     first_job: OnceLock<u64>,
+    /// What it has read to the end, for the [node in its process](crate::Config::pipe_checksums).
+    pub pipe_checksums: PipeChecksums,
 }
 
 impl Client {
@@ -71,6 +74,7 @@ impl Client {
         Self {
             is_interrupted,
             first_job,
+            pipe_checksums: PipeChecksums::default(),
             routes: Routes::new(network, Greeting::of_client(job, out), peers),
             nodes: peers.len(),
             timeout,

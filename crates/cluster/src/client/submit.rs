@@ -316,6 +316,7 @@ impl Submission<'_> {
     /// this fails unless it is found.
     pub async fn close(&self, digests: &BatchDigests) -> Result<(), ClientError> {
         let (client, source, checksum) = (self.client, self.source.id, digests.checksum());
+        client.pipe_checksums.note(source, checksum);
         let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
         let (close, mut is_in_want, mut restoring) = (Request::closing(source, checksum), false, Restoring::default());
         while !(is_in_want && job_update.outcome.is_some()) {
@@ -358,6 +359,7 @@ impl Submission<'_> {
         // No stream is closed without a batch, so the default is never its checksum.
         let checksum = self.source.closed.filter(|_| is_same).unwrap_or_default();
         let (client, request) = (self.client, Request::closing(self.source.id, checksum));
+        client.pipe_checksums.note(self.source.id, checksum);
         if self.is_awaited {
             client.tell(&request).await?;
         } else if self.source.closed.is_some() && self.source.declared.is_pipe_of_peer() {

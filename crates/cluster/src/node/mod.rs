@@ -233,6 +233,7 @@ impl Node {
         tasks.spawn(epochs.run());
         tasks.spawn(self.copier.clone().run());
         tasks.spawn(guard_folder(self.context.clone(), self.follower.clone()));
+        tasks.spawn(confirm_pipes(self.follower.clone()));
         tasks.spawn(patrol(self.context.clone(), self.follower.progress.clone()));
         // A node that cannot write might be left out of the team before it had listed what it has found.
         if self.context.store.has_gaps() && !self.context.config.lacks_folder {
@@ -569,6 +570,18 @@ async fn guard_folder(context: Arc<NodeContext>, follower: Arc<Follower>) {
         }
         if let Err(error) = context.store.restore_folder(context.manifest.clone().restore()).await {
             context.blame_own_disk(None, &error);
+        }
+    }
+}
+
+/// Tells any leader that waits for a pipe of this process what that has brought.
+async fn confirm_pipes(follower: Arc<Follower>) {
+    let mut updates = follower.job_update.subscribe();
+    let awaited = || follower.manifest.inspect(|it| follower.config.pipe_checksums.awaited_by(it)).flatten();
+    while updates.changed().await.is_ok() {
+        while let Some((source, checksum)) = awaited() {
+            follower.ask_leader(Request::closing(source, checksum)).await;
+            tokio::time::sleep(LINGER).await;
         }
     }
 }

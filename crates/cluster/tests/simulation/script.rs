@@ -344,6 +344,16 @@ impl Script {
         port
     }
 
+    /// Has a client compare its pipe now, which is taken to be in the process of each node that starts later.
+    pub fn compare_pipe_beside_nodes(&mut self) {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, move |client, judge| async move {
+            judge.workload.pipe_checksums.set(client.pipe_checksums.clone()).unwrap();
+            client.stream(&judge.workload.inputs[0].declared.name).await?.report_comparison(true).await
+        });
+        self.await_exit(port).unwrap();
+    }
+
     pub fn start_to_stop(&mut self) -> Port {
         let port = self.nodes().end;
         self.cluster.start_client(port, |client, _| async move { client.stop().await });

@@ -42,6 +42,8 @@ pub struct Workload {
     pub have_hosts_one_name: bool,
     /// A node that names the inputs of all others too.
     pub names_all: Option<usize>,
+    /// Those of a client that the nodes which start from now on have in their process.
+    pub pipe_checksums: std::sync::OnceLock<thresh_cluster::PipeChecksums>,
     /// Whether a node that finds an earlier job on its disk cannot vouch for that job's streams.
     pub doubts_saved_streams: bool,
     /// How the name of every OUT begins.
@@ -115,6 +117,7 @@ impl Workload {
             threads: 1,
             spec,
             reads,
+            pipe_checksums: Default::default(),
             ..*self
         };
         next.draw_threads();
@@ -173,6 +176,7 @@ impl Workload {
             first_closing: Duration::ZERO,
             have_hosts_one_name: false,
             names_all: None,
+            pipe_checksums: Default::default(),
             doubts_saved_streams: false,
             out: "out".to_owned(),
             has_shared_out: one_in(2),
@@ -263,6 +267,7 @@ impl Workload {
             node,
             incarnation,
             late_address: None,
+            pipe_checksums: self.pipe_checksums.get().cloned().unwrap_or_default(),
             ip: None,
             is_first_process: false,
             lacks_folder: false,

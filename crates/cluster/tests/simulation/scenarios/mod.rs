@@ -214,5 +214,6 @@ scenarios! {
     streams::a_client_waits_for_a_lookup_that_its_link_carries_in_bursts: 6,
     streams::a_client_waits_for_a_disk_that_takes_long_to_bind_its_batch: 3,
     streams::a_pipe_counts_as_compared_though_the_job_has_begun_to_wait_for_it_only_meanwhile: 4,
+    streams::a_pipe_counts_as_compared_though_that_was_under_an_earlier_leader: 4,
     streams::the_answers_of_some_owners_are_progress: 6,
 }

@@ -218,13 +218,29 @@ pub fn a_client_waits_for_a_disk_that_takes_long_to_bind_its_batch() -> Script {
     job
 }
 
-pub fn a_pipe_counts_as_compared_though_the_job_has_begun_to_wait_for_it_only_meanwhile() -> Script {
+fn serving_pipe_of_peer() -> Script {
     let mut job = super::elasticity::half_saved(3, |it| {
         it.serve();
         it.inputs[0].declared.name = "/dev/stdin of node 1".to_owned();
         (it.inputs[0].named_by, it.spec.own_inputs, it.doubts_saved_streams) = (Some(1), true, true);
     });
     job.assemble();
+    job
+}
+
+pub fn a_pipe_counts_as_compared_though_that_was_under_an_earlier_leader() -> Script {
+    let mut job = serving_pipe_of_peer();
+    job.compare_pipe_beside_nodes();
+    job.kill([1, 2]);
+    job.judge().inherit(1, job.judge().disk(1).durable());
+    job.start_all();
+    job.await_whole_team();
+    job.await_status("it has published", |status| status.published);
+    job.abandon()
+}
+
+pub fn a_pipe_counts_as_compared_though_the_job_has_begun_to_wait_for_it_only_meanwhile() -> Script {
+    let mut job = serving_pipe_of_peer();
     let client = job.start_to_compare_pipe(seconds(20));
     job.wait(seconds(1));
     job.kill([1, 2]);

@@ -49,6 +49,7 @@ fn config() -> Config {
         node: 0,
         incarnation: 0,
         late_address: None,
+        pipe_checksums: Default::default(),
         ip: None,
         is_first_process: false,
         lacks_folder: false,
