@@ -96,6 +96,10 @@ pub trait File: Send + Sync {
     }
     /// Drops the file from the page cache. After a failed sync, the cache may hold data that the disk does not.
     fn uncache(&self) {}
+    /// Whether it is stored in sectors, each of which may be lost as a whole. Only then do its records get parity.
+    fn has_sectors(&self) -> bool {
+        true
+    }
 }
 
 /// Is told of each step of a node's work, and may block to hold the node up. That is how tests aim a fault at a phase.

@@ -3,7 +3,7 @@
 """An acknowledged batch is lost if one copy rots, and the other's host is lost before the next patrol.
 
 Promise: no acknowledged batch is lost when any single host crashes (P2), and damaged copies are restored (P6).
-What happens: one bit flips on one disk, and 3 s later another host is lost with its disk. The job pauses, and exits with 75.
+What happens: two sectors of one batch go bad on one disk, and 3 s later another host is lost with its disk. The job pauses, and exits with 75.
 What should happen: the job finishes. Only a third copy can give that.
 Cause: two copies by default, and the rest between passes in crates/cluster/src/store/patrol.rs.
 With CONTROL=1 the patrol is given 25 s.
@@ -27,7 +27,7 @@ for file in Path().glob("host1/out/state/*/*/batches-*"):
         _, ordinal, _, flags, _, length, _ = struct.unpack_from("<7Q", data, at + 8)
         at += 72 + length
         if ordinal == victim and not flags & 10 and length:
-            os.pwrite(os.open(file, os.O_WRONLY | os.O_SYNC), bytes([data[at - length // 2] ^ 1]), at - length // 2)
+            os.pwrite(os.open(file, os.O_WRONLY | os.O_SYNC), bytes(8192), at - length // 2)
 time.sleep(25 if CONTROL else 3)
 job.kill([2]), shutil.rmtree("host2")
 job.client("submit", "--stream", "last", "/dev/null")

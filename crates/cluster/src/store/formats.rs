@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use thresh_reads::{Batch, InputError, Stamp};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::manifest_format::{decode, encode, frame};
 use super::segment::{self, Record};
@@ -26,11 +27,6 @@ const SEGMENT: &str = "\
     0000000800000000000000080000000000000000000000000000001300000000000000cd15d56208d61a38b4d16c247bdfd5710103ca92e9\
     c2cfb4b5cacd0101080103010502746872657368000107000000000000000000000000000000090000000000000002000000000000000000\
     0000000000000f000000000000000fa3af200c444c1d46a0430d3191bdf1040102ac02ca92e9c2cfb4b5cacd01";
-
-/// The header of that batch as it is written now, with the flag of the present reading.
-const HEADER: &str = "\
-    74687265736800010700000000000000030000000000000045420f000000000011000000000000000900000000000000bb00000000000000\
-    4a495af8a4d594cd4cbf874f53de03a7";
 
 /// A manifest of the first release with the seed 99, in which every field has a value of its own.
 const FIRST_MANIFEST: &str = "\
@@ -71,12 +67,20 @@ fn contents() -> (BatchVersion, Batch, Bindings, BatchDigests) {
 }
 
 #[test]
-fn segments_are_written_as_the_first_release_wrote_them_but_for_one_flag() {
+fn segments_are_written_as_the_first_release_wrote_them_but_for_flags_and_parity() {
     let (file, (version, batch, bindings, digests)) = (tempfile::NamedTempFile::new().unwrap(), contents());
-    let offset = segment::write_replica(file.as_file(), 0, version, true, &batch).unwrap();
-    let offset = segment::write_of_source(file.as_file(), offset, 8, 7, &bindings).unwrap();
-    segment::write_of_source(file.as_file(), offset, 9, 7, &digests).unwrap();
-    assert_eq!(hex(&std::fs::read(file.path()).unwrap()), format!("{HEADER}{}", &SEGMENT[HEADER.len()..]));
+    let second = segment::write_replica(file.as_file(), 0, version, true, &batch).unwrap();
+    let third = segment::write_of_source(file.as_file(), second, 8, 7, &bindings).unwrap();
+    segment::write_of_source(file.as_file(), third, 9, 7, &digests).unwrap();
+    let (written, first) = (std::fs::read(file.path()).unwrap(), from_hex(SEGMENT));
+    for (now, then, length, new_flags) in [(0, 0, 187, 16 | 64), (second, 259, 19, 64), (third, 350, 15, 64)] {
+        let (now, mut then) = (&written[now as usize..][..72 + length], first[then..][..72 + length].to_vec());
+        then[32] |= new_flags;
+        let checksum = xxh3_64(&then[..64]).to_le_bytes();
+        then[64..72].copy_from_slice(&checksum);
+        assert_eq!(hex(now), hex(&then));
+    }
+    assert_eq!((written.len(), xxh3_64(&written)), (13_157, 10_421_319_125_720_119_828));
 }
 
 #[test]

@@ -13,7 +13,7 @@
 //! | `patrol` | Looks for damage to replicas that nothing else reads |
 //! | `dropped` | Voids the batches of a file that is read anew |
 //! | `proven` | Remembers which batches of a compressed file have passed its checksum |
-//! | `segment` | The format of the files |
+//! | `segment`, `parity` | The format of the files, and how a record is mended |
 //! | [`manifest_format`], `first_manifest` | The formats of the record of their sources |
 //!
 //! # Invariants
@@ -21,7 +21,7 @@
 //! - Nothing on the disk is ever overwritten or deleted while the job runs. So no fault, and no disagreement between
 //!   two leaders, can make one version of a batch destroy another.
 //! - A client closes a stream with the list of its batches' digests. From then on the store shows only those versions.
-//! - Every replica that the store lists passed its checksum when it was last read. One that fails is dropped from the
+//! - Every replica that the store lists passed its checksum when it was last read. One that fails and cannot be mended is dropped from the
 //!   list, so that the team finds a single replica in its next epoch and makes another.
 //! - Once the store is fenced at an epoch, it takes no batch that is sent in an earlier one. So whatever is
 //!   acknowledged in one epoch is in the lists with which both of its holders begin the next. So it is with bindings.
@@ -34,6 +34,7 @@ mod first_manifest;
 mod formats;
 pub mod manifest_format;
 mod open_calls;
+mod parity;
 mod patrol;
 pub mod placement;
 mod proven;
@@ -106,7 +107,15 @@ impl Replica {
     }
 
     fn read(&self) -> io::Result<Batch> {
-        match segment::read(&*self.file, self.offset, self.bytes)? {
+        self.batch_in(segment::read(&*self.file, self.offset, self.bytes)?)
+    }
+
+    fn mend(&self) -> Option<Batch> {
+        self.batch_in(segment::mend(&*self.file, self.offset, self.bytes)?).ok()
+    }
+
+    fn batch_in(&self, record: Record) -> io::Result<Batch> {
+        match record {
             Record::Replica { version, batch, .. } if version == self.version => Ok(batch),
             _ => Err(io::Error::new(ErrorKind::InvalidData, "another record is in its place")),
         }
@@ -167,6 +176,8 @@ struct State {
     known_epochs: BTreeSet<u64>,
     /// Whether a search for damage has dropped replicas since the team last took an inventory.
     has_dropped_replicas: bool,
+    /// Whether any has been mended and written afresh since the patrol last saw to a sync.
+    has_mended_replicas: bool,
     /// The earliest epoch that is not over.
     fence: u64,
     /// See [`Store::take_no_more`].
@@ -462,7 +473,7 @@ impl Store {
     fn read(&self, replica: Option<Replica>) -> io::Result<Batch> {
         let replica = replica.ok_or_else(|| io::Error::other("a saved batch has gone"))?;
         let _running = self.begin_disk_work();
-        replica.read().map_err(|error| {
+        self.read_or_mend(&replica).map_err(|error| {
             let ordinal = replica.version.id.ordinal;
             self.forget(replica.version);
             if is_damage(&error) {
@@ -474,6 +485,31 @@ impl Store {
         })
     }
 
+    /// A replica that its parity has mended is written afresh. If that fails, it is mended again at the next reading.
+    fn read_or_mend(&self, replica: &Replica) -> io::Result<Batch> {
+        replica.read().or_else(|error| {
+            let Some(batch) = replica.mend() else { return Err(error) };
+            tracing::warn!(
+                "the saved copy of batch {} has been mended ({error}); check the disk",
+                replica.version.id.ordinal
+            );
+            if let Ok(mut state) = self.write_again(replica, &batch) {
+                state.has_mended_replicas = true;
+            }
+            Ok(batch)
+        })
+    }
+
+    /// Moves a replica to a new record, and does not sync that.
+    fn write_again(&self, old: &Replica, batch: &Batch) -> io::Result<MutexGuard<'_, State>> {
+        let (mut state, place) =
+            self.append(|file, at| segment::write_replica(file, at, old.version, old.is_first, batch))?;
+        if let Some(listed) = state.replicas.get_mut(&old.key()) {
+            (listed.file, listed.offset) = place;
+        }
+        Ok(state)
+    }
+
     /// Drops every damaged replica from the list. Damage seldom comes alone, and each discovery costs an epoch.
     fn scrub(&self) {
         let Some(_alone) = self.scrubbing.try_lock() else { return };
@@ -481,7 +517,7 @@ impl Store {
         let damaged = all
             .iter()
             .inspect(|_| self.note_activity())
-            .filter(|replica| replica.read().is_err_and(|error| is_damage(&error)));
+            .filter(|replica| self.read_or_mend(replica).is_err_and(|error| is_damage(&error)));
         for replica in damaged {
             self.forget(replica.version);
             self.state.lock().has_dropped_replicas = true;
@@ -502,7 +538,7 @@ impl Store {
     fn list_readable(&self, is_spare: bool) {
         let unreadable = self.state.lock().unreadable.clone();
         for replica in unreadable {
-            let (read, mut state) = (replica.read(), self.state.lock());
+            let (read, mut state) = (self.read_or_mend(&replica), self.state.lock());
             if read.as_ref().err().is_none_or(is_damage) {
                 state.unreadable.retain(|other| other.key() != replica.key());
             }

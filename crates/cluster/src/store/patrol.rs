@@ -33,6 +33,9 @@ impl Store {
             let all = Vec::from_iter(self.all_replicas().iter().map(Replica::key));
             let guarded = all.into_iter().filter(|(id, _)| is_guarded(id.source));
             self.verify(guarded, REST_FOR_EACH_READ).await.unwrap_or_else(&on_damage);
+            if std::mem::take(&mut self.state.lock().has_mended_replicas) {
+                self.sync().await.unwrap_or_else(&on_damage);
+            }
         }
     }
 

@@ -3,19 +3,21 @@
 //!
 //! A record is a header with a checksum, followed by a body whose digest is in the header. The body is a batch,
 //! bindings of a stream, the list of digests with which a stream is closed, or the checksum of a compressed file's batches.
-//! Reading skips whatever fails its checksum
-//! and searches for the next header, so a torn tail or a flipped bit costs one record.
+//!
+//! Its [`parity`] follows, between two further headers that each give the length of the body. No sector holds all three headers, so a
+//! record outlives any one. Reading skips what it cannot mend, and searches for the next header.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bytemuck::{Pod, Zeroable};
-use bytes::Bytes;
+use bytemuck::{Pod, Zeroable, bytes_of};
+use bytes::{Bytes, BytesMut};
 use serde::Serialize;
 use thresh_reads::{Batch, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::parity::{self, SECTOR, strip_bytes};
 use crate::binding::Bindings;
 use crate::platform::File;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId};
@@ -35,6 +37,10 @@ const BINDINGS: u64 = 8;
 const SECOND_READING: u64 = 16;
 /// It comes with the flag of a list, so that nothing which knows only the earlier flags takes the record for a batch.
 const CHECKSUM: u64 = 32;
+/// Parity follows the body. The first releases wrote none.
+const HAS_PARITY: u64 = 64;
+/// A header beside that parity, which has the length of the body in place of an ordinal. It comes with the flag of a list too.
+const PARITY: u64 = 128;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -46,13 +52,23 @@ struct Header {
 }
 
 impl Header {
-    fn expected_checksum(&self) -> [u8; 8] {
-        xxh3_64(&bytemuck::bytes_of(self)[..HEADER_BYTES - 8]).to_le_bytes()
+    fn new(fields: [u64; 7]) -> Self {
+        let header = Self { magic: MAGIC, fields: fields.map(u64::to_le_bytes), checksum: [0; 8] };
+        Self { checksum: header.expected_checksum(), ..header }
     }
 
-    fn is_of_batch(&self) -> bool {
+    fn expected_checksum(&self) -> [u8; 8] {
+        xxh3_64(&bytes_of(self)[..HEADER_BYTES - 8]).to_le_bytes()
+    }
+
+    fn has(&self, any_flag: u64) -> bool {
         let [_, _, _, flags, ..] = self.fields.map(u64::from_le_bytes);
-        flags & (DIGEST_LIST | BINDINGS) == 0
+        flags & any_flag != 0
+    }
+
+    /// The distance to the next record, if the body has this `length`.
+    fn extent(&self, length: u64) -> u64 {
+        HEADER_BYTES as u64 + if self.has(HAS_PARITY) { end_of_parity(length) } else { length }
     }
 
     /// It fails unless the header is sound, and its body has at `most` so many bytes.
@@ -117,12 +133,23 @@ pub(super) fn write_of_source<T: OfSource>(
     write(file, offset, [source, 0, epoch, T::FLAG, 0, body.len() as u64, xxh3_64(&body)], &body)
 }
 
-fn write(file: &dyn File, offset: u64, fields: [u64; 7], body: &[u8]) -> io::Result<u64> {
-    let mut header = Header { magic: MAGIC, fields: fields.map(u64::to_le_bytes), checksum: [0; 8] };
-    header.checksum = header.expected_checksum();
-    file.write_at(offset, bytemuck::bytes_of(&header))?;
+fn write(file: &dyn File, offset: u64, mut fields: [u64; 7], body: &[u8]) -> io::Result<u64> {
+    fields[3] |= if file.has_sectors() { HAS_PARITY } else { 0 };
+    let (header, length) = (Header::new(fields), body.len() as u64);
+    file.write_at(offset, bytes_of(&header))?;
     file.write_at(offset + HEADER_BYTES as u64, body)?;
-    Ok(offset + (HEADER_BYTES + body.len()) as u64)
+    if header.has(HAS_PARITY) {
+        let strip = strip_bytes(length);
+        let [before, after] = [strip, 0].map(|bytes| Header::new([0, length, 0, PARITY | DIGEST_LIST, 0, bytes, 0]));
+        let parity = parity::of(&[bytes_of(&header), body, bytes_of(&before)], strip);
+        file.write_at(offset + HEADER_BYTES as u64 + length, &[bytes_of(&before), &parity, bytes_of(&after)].concat())?;
+    }
+    Ok(offset + header.extent(length))
+}
+
+/// The distance from the start of a record whose body has this `length` to its last header.
+fn end_of_parity(length: u64) -> u64 {
+    2 * HEADER_BYTES as u64 + length + strip_bytes(length)
 }
 
 /// Reads the record at `offset`, whose body is known to have this `length`. That takes one call to the disk, so a slow one
@@ -130,9 +157,38 @@ fn write(file: &dyn File, offset: u64, fields: [u64; 7], body: &[u8]) -> io::Res
 pub(super) fn read(file: &dyn File, offset: u64, length: u64) -> io::Result<Record> {
     let mut bytes = vec![0; HEADER_BYTES + length as usize];
     file.read_at(offset, &mut bytes)?;
+    decode_whole(bytes.into(), length)
+}
+
+/// The same for a record that could not be read, if its parity makes up for that.
+pub(super) fn mend(file: &dyn File, offset: u64, length: u64) -> Option<Record> {
+    let strip = file.has_sectors().then_some(strip_bytes(length))?;
+    let mut bytes = BytesMut::zeroed(end_of_parity(length) as usize);
+    parity::read_around(file, offset, &mut bytes, strip).ok()?;
+    parity::mend(bytes, offset, strip, |bytes| decode_whole(bytes, length).ok())
+}
+
+/// The same for one whose header could not be read. It gives the offset of the next record too.
+fn mend_header(file: &dyn File, offset: u64, progress: &AtomicU64) -> Option<(Record, u64)> {
+    let (size, mut next) = (file.has_sectors().then(|| file.size().ok())??, offset);
+    let read = |at, window: &mut [u8]| parity::read_around(file, at, window, SECTOR);
+    let header = loop {
+        next = next_header(read, next + 1, size, progress).ok().filter(|&next| next < size)?;
+        if let Ok((header, _)) = read_header(file, next) {
+            break header;
+        }
+    };
+    let length = u64::from_le_bytes(header.fields[1]);
+    let is_its_own =
+        header.has(PARITY) && [HEADER_BYTES as u64 + length, end_of_parity(length)].contains(&(next - offset));
+    Some((is_its_own.then(|| mend(file, offset, length))??, offset + end_of_parity(length) + HEADER_BYTES as u64))
+}
+
+/// Decodes a header and a body of this `length`.
+fn decode_whole(bytes: Bytes, length: u64) -> io::Result<Record> {
     let header: Header = bytemuck::pod_read_unaligned(&bytes[..HEADER_BYTES]);
     header.body_length(length)?;
-    decode(&header, Bytes::from(bytes).slice(HEADER_BYTES..))
+    decode(&header, bytes.slice(HEADER_BYTES..HEADER_BYTES + length as usize))
 }
 
 /// Gives the header at `offset`, and the length of its body.
@@ -140,6 +196,15 @@ fn read_header(file: &dyn File, offset: u64) -> io::Result<(Header, u64)> {
     let mut header = Header::zeroed();
     file.read_at(offset, bytemuck::bytes_of_mut(&mut header))?;
     Ok((header, header.body_length(file.size()?)?))
+}
+
+/// Reads or mends the record at `offset`, whose header has been read. It reads the parity too, as far as that is before the `end`,
+/// since a file may be backed up as it is read.
+fn read_body(file: &dyn File, offset: u64, end: u64, header: &Header, length: u64) -> io::Result<Record> {
+    let start = offset + HEADER_BYTES as u64;
+    let mut rest = vec![0; end.min(offset + header.extent(length)).saturating_sub(start).max(length) as usize];
+    let read = file.read_at(start, &mut rest).and_then(|()| decode(header, Bytes::from(rest).slice(..length as usize)));
+    read.or_else(|error| header.has(HAS_PARITY).then(|| mend(file, offset, length)).flatten().ok_or(error))
 }
 
 fn decode(header: &Header, body: Bytes) -> io::Result<Record> {
@@ -192,19 +257,27 @@ pub(super) fn scan(
     };
     let (mut offset, mut gaps) = (part.start, Vec::new());
     while offset < end {
-        let past_record = read_header(file, offset).and_then(|(header, length)| {
-            let (mut body, next) = (vec![0; length as usize], offset + HEADER_BYTES as u64 + length);
-            match file.read_at(offset + HEADER_BYTES as u64, &mut body) {
-                Ok(()) => visit(offset, decode(&header, body.into())?),
-                Err(error) if is_damage(&error) => return Err(error),
-                Err(error) => gaps.push(gap(offset..next, error, header.is_of_batch())),
+        let past_record = match read_header(file, offset) {
+            Ok((header, length)) if header.has(PARITY) => Ok(offset + header.extent(length)),
+            Ok((header, length)) => {
+                let next = offset + header.extent(length);
+                match read_body(file, offset, end, &header, length) {
+                    Err(error) if !is_damage(&error) => {
+                        gaps.push(gap(offset..next, error, !header.has(DIGEST_LIST | BINDINGS)));
+                        Ok(next)
+                    }
+                    read => read.map(|record| visit(offset, record)).map(|()| next),
+                }
             }
-            progress.fetch_add(1, Relaxed);
-            Ok(next)
-        });
+            Err(error) => mend_header(file, offset, progress).ok_or(error).map(|(record, next)| {
+                visit(offset, record);
+                next
+            }),
+        };
+        progress.fetch_add(past_record.is_ok().into(), Relaxed);
         offset = past_record.unwrap_or_else(|error| {
-            let (next, error) =
-                next_header(file, offset + 1, end, progress).map_or_else(|it| (end, it), |next| (next, error));
+            let (next, error) = next_header(|at, window| file.read_at(at, window), offset + 1, end, progress)
+                .map_or_else(|it| (end, it), |next| (next, error));
             gaps.extend((!is_damage(&error)).then(|| gap(offset..next, error, false)));
             next
         });
@@ -213,10 +286,15 @@ pub(super) fn scan(
 }
 
 /// The first place from `offset` on at which a header may begin, or `size` if there is none.
-fn next_header(file: &dyn File, mut offset: u64, size: u64, progress: &AtomicU64) -> io::Result<u64> {
+fn next_header(
+    read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+    mut offset: u64,
+    size: u64,
+    progress: &AtomicU64,
+) -> io::Result<u64> {
     while offset + HEADER_BYTES as u64 <= size {
         let mut window = vec![0; SEARCH_BYTES.min((size - offset) as usize)];
-        file.read_at(offset, &mut window)?;
+        read(offset, &mut window)?;
         if let Some(found) = window.windows(MAGIC.len()).position(|bytes| bytes == MAGIC) {
             return Ok(offset + found as u64);
         }

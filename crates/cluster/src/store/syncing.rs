@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Replica, Store, segment};
+use super::{Replica, Store};
 use crate::platform::File;
 
 /// A sync gives up if the files to which it has moved the records are deleted so many times too.
@@ -128,11 +128,7 @@ impl Store {
                 self.state.lock().has_dropped_replicas = true;
                 continue;
             };
-            let (mut state, place) =
-                self.append(|file, at| segment::write_replica(file, at, old.version, old.is_first, &batch))?;
-            if let Some(listed) = state.replicas.get_mut(&old.key()) {
-                (listed.file, listed.offset) = place;
-            }
+            let mut state = self.write_again(&old, &batch)?;
             // The disk is not stuck, however long all of this takes.
             state.syncing_since = Some(Instant::now());
             self.note_activity();

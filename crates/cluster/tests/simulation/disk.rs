@@ -279,6 +279,11 @@ impl thresh_cluster::File for File {
         !self.disk.0.lock().names.values().any(|&number| number == self.number)
     }
 
+    /// Parity would dwarf these batches, and mend the few bits that stand for any damage here.
+    fn has_sectors(&self) -> bool {
+        false
+    }
+
     fn uncache(&self) {
         self.with(|file| {
             file.cached = file.durable.clone();

@@ -43,6 +43,16 @@ fn repair_during_the_run(damage: fn(&Job, usize)) {
 }
 
 #[test]
+fn a_flipped_bit_in_every_copy_and_a_lost_host_cost_no_batch() {
+    let mut job = Setup { pause_limit: 10, ..Setup::nodes(3) }.start();
+    job.run_until([1], Spot::new(Phase::SCATTER, 0));
+    job.all().for_each(|node| job.rot(node));
+    job.destroy(2);
+    job.release_all();
+    job.survives_losing(&[2]);
+}
+
+#[test]
 fn corrupt_copies_are_repaired_during_a_run() {
     repair_during_the_run(Job::corrupt);
 }

@@ -256,10 +256,19 @@ fn a_disk_that_cannot_be_read_is_awaited_since_another_may_be_old() {
 /// What could not be read is known to hide no binding.
 #[test]
 fn bad_sectors_do_not_stop_a_job_with_an_open_stream() {
+    resume_open_stream_beside(DiskFault::BadSectors);
+}
+
+#[test]
+fn a_bad_sector_in_a_header_does_not_stop_a_job_with_an_open_stream() {
+    resume_open_stream_beside(DiskFault::BadHeader);
+}
+
+fn resume_open_stream_beside(fault: DiskFault) {
     let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
     job.half_saved();
     job.kill(job.all());
-    job.change(|script| script.disks = [(1, DiskFault::BadSector), (2, DiskFault::BadSector)].into());
+    job.change(|script| script.disks = [(1, fault), (2, fault)].into());
     job.start_all();
     assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
     job.stream().save(0..SAMPLE.batches.len());

@@ -32,6 +32,14 @@ fn records(file: &[u8]) -> impl Iterator<Item = ([u64; 2], usize, u64)> {
         .map(move |at| ([field(at, 1), field(at, 2)], at, field(at, 7)))
 }
 
+/// The parity of a small batch makes up for damage within so many bytes.
+const SECTOR: usize = 4096;
+
+/// Flips these bits at a place and a sector further on, so that no parity mends it.
+fn ruin(bytes: &mut [u8], at: usize, bits: u8) {
+    bytes[at..].iter_mut().step_by(SECTOR).take(2).for_each(|byte| *byte ^= bits);
+}
+
 impl Job {
     pub fn disk(&self, node: usize) -> PathBuf {
         crate::layout::in_job(&self.path(&format!("{}/job-*/node-{node}", self.state_dir(node))))
@@ -90,11 +98,26 @@ impl Job {
         self.events().into_iter().filter_map(size).collect()
     }
 
-    /// Flips a bit every few batches, in place, so that a running node meets the damage too.
+    /// Ruins one in every few batches.
     pub fn corrupt(&self, node: usize) {
+        self.edit_segments(node, |bytes| (0..bytes.len()).step_by(5000).for_each(|at| ruin(bytes, at, 4)));
+    }
+
+    /// Flips one bit in each batch.
+    pub fn rot(&self, node: usize) {
+        self.edit_segments(node, |bytes| {
+            Vec::from_iter(records(bytes)).into_iter().for_each(|(_, at, _)| bytes[at + 100] ^= 1);
+        });
+    }
+
+    /// It does so in place, so that a running node meets the damage too.
+    fn edit_segments(&self, node: usize, mut edit: impl FnMut(&mut [u8])) {
         for (path, file) in self.segments(node) {
-            for (offset, byte) in fs::read(path).unwrap().into_iter().enumerate().step_by(5000) {
-                file.write_all_at(&[byte ^ 4], offset as u64).unwrap();
+            let sound = fs::read(path).unwrap();
+            let mut bytes = sound.clone();
+            edit(&mut bytes);
+            for at in (0..bytes.len()).filter(|&at| bytes[at] != sound[at]) {
+                file.write_all_at(&bytes[at..=at], at as u64).unwrap();
             }
         }
     }
@@ -105,14 +128,14 @@ impl Job {
         let digests =
             BTreeMap::from_iter(files.flat_map(|(_, it)| records(it)).map(|(name, _, digest)| (name, digest)));
         let mut damaged = BTreeSet::new();
-        for (path, file) in self.segments(node) {
-            for (name, at, digest) in records(&fs::read(path).unwrap()) {
+        self.edit_segments(node, |bytes| {
+            for (name, at, digest) in Vec::from_iter(records(bytes)) {
                 if digests.get(&name).is_some_and(|&other| other != digest) {
-                    file.write_all_at(&[0], at as u64).unwrap();
+                    ruin(bytes, at, 0xff);
                     damaged.insert(name);
                 }
             }
-        }
+        });
         damaged.len()
     }
 
@@ -128,7 +151,7 @@ impl Job {
         }
     }
 
-    /// Cuts the node's largest file off at a random place, or flips up to four of its bits.
+    /// Cuts the node's largest file off at a random place, or ruins up to four places in it.
     pub fn damage_largest_file(&self, node: usize, rng: &mut fastrand::Rng) {
         let files = fs::read_dir(self.disk(node)).into_iter().flatten().flatten().map(|entry| entry.path());
         let sizes = files.filter(|path| path.is_file()).map(|path| (path.metadata().unwrap().len() as usize, path));
@@ -137,7 +160,10 @@ impl Job {
         if rng.f64() < 0.3 {
             bytes.truncate(rng.usize(..size));
         } else {
-            (0..rng.usize(1..=4)).for_each(|_| bytes[rng.usize(..size)] ^= 1 << rng.u8(..8));
+            (0..rng.usize(1..=4)).for_each(|_| {
+                let bit = 1 << rng.u8(..8);
+                ruin(&mut bytes, rng.usize(..size), bit);
+            });
         }
         fs::write(path, bytes).unwrap();
     }

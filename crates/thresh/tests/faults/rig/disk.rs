@@ -102,8 +102,11 @@ impl File for UnreliableFile {
             hang_while(DiskFault::ReadsHang);
             crawl_while(DiskFault::ReadsCrawl);
             unless(DiskFault::BatchesFail).and_then(|()| unless(DiskFault::FullAndBatchesFail))?;
-            if (offset..offset + bytes.len() as u64).contains(&2000) {
-                unless(DiskFault::BadSector)?;
+            for (at, fault) in [(0, DiskFault::BadHeader), (2000, DiskFault::BadSectors), (6096, DiskFault::BadSectors)]
+            {
+                if (offset..offset + bytes.len() as u64).contains(&at) {
+                    unless(fault)?;
+                }
             }
         }
         unless(DiskFault::ReadsFail).and_then(|()| self.sound.read_at(offset, bytes))

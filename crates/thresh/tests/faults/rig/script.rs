@@ -103,8 +103,10 @@ pub enum DiskFault {
     BatchesFail,
     /// Both of those two.
     FullAndBatchesFail,
-    /// Reads fail of one byte in each file of batches, which is in the body of its first batch.
-    BadSector,
+    /// Reads fail of two sectors in each file of batches, which are in the body and the parity of its first batch.
+    BadSectors,
+    /// Reads fail of the first sector of each such file.
+    BadHeader,
     /// The spills of what comes from other nodes hang.
     SpillingHangs,
 }
