@@ -185,10 +185,15 @@ impl Roster {
         self.processes.get(&job)?.get(&node)
     }
 
-    /// That process, if the node's follower is another while it may only be cut off. It is not if it has said that it leaves or is
-    /// said to be gone, or if the follower has its host's name and IP address, and its address or its folder. Less shows nothing, since
-    /// a name can be moved and a folder copied. Where a launcher draws the ports, and ends the last run, the host or the folder will do.
+    /// That process, if the node's follower has [come elsewhere](Self::predecessor_elsewhere) while it may only be cut off.
     pub fn unconfirmed_predecessor(&self, job: u64, node: usize) -> Option<&Process> {
+        self.predecessor_elsewhere(job, node).filter(|former| !former.has_left)
+    }
+
+    /// That process, if the node's follower is another in another place, and it is not said to be gone. The place is the same if
+    /// the follower has its host's name and IP address, and its address or its folder. Less shows nothing, since a name can be moved and
+    /// a folder copied. Where a launcher draws the ports, and ends the last run, the host or the folder will do.
+    pub fn predecessor_elsewhere(&self, job: u64, node: usize) -> Option<&Process> {
         let new = self.followers.get(&node)?;
         let former = self.latest_process(job, node).filter(|it| it.incarnation != new.incarnation)?;
         let has_its_host =
@@ -198,7 +203,7 @@ impl Roster {
             Some(address) => has_its_host && (has_its_folder || address == hash_of(&new.address)),
             None => has_its_host || has_its_folder,
         };
-        (!is_in_its_place && !former.has_left && !self.is_said_to_be_gone(node)).then_some(former)
+        (!is_in_its_place && !self.is_said_to_be_gone(node)).then_some(former)
     }
 
     /// The host that each node had in this job's team of this epoch, as far as that is known.

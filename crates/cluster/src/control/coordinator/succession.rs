@@ -149,13 +149,18 @@ pub(super) fn are_most(roster: &Roster, manifest: &JobManifest, counts: impl Fn(
 }
 
 fn are_most_by_epoch(roster: &Roster, manifest: &JobManifest, counts: impl Fn(u64, usize) -> bool) -> bool {
+    electorates(roster, manifest).all(|(epoch, team)| team.is_won(|node| counts(epoch, node)))
+}
+
+/// Those of the teams that may be the last, with their epochs.
+fn electorates(roster: &Roster, manifest: &JobManifest) -> impl Iterator<Item = (u64, Electorate)> {
     let peers = &roster.config.spec.peers;
-    last_teams(roster, manifest).into_iter().all(|(epoch, absent)| {
+    last_teams(roster, manifest).into_iter().map(move |(epoch, absent)| {
         // Every leader must weigh a team alike. Some know only the addresses of nodes that have been in none, and some
         // have not heard that a node has moved since.
         let hosts = &if epoch == 0 { BTreeMap::new() } else { roster.hosts_in(manifest.job, epoch) };
         let team = Electorate::new(&all_but(&absent, peers.len()), peers, hosts);
-        team.led_by_first(roster.config.spec.serve && epoch > 0).is_won(|node| counts(epoch, node))
+        (epoch, team.led_by_first(roster.config.spec.serve && epoch > 0))
     })
 }
 
@@ -211,13 +216,20 @@ fn is_no_process_elsewhere(roster: &Roster, manifest: &JobManifest) -> bool {
 
 /// The nodes that have new processes, while those that they replace [may only be cut off](Roster::unconfirmed_predecessor).
 ///
-/// The processes of a single host cannot acknowledge anything by themselves, so one host may always be replaced.
+/// The processes of a single host cannot acknowledge anything by themselves, so one host may be replaced. But not if they are most of
+/// a team, and another host may have come to them. Any may have that has been replaced after it left, or that the job has never seen.
 pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
-    let spec = &roster.config.spec;
-    let new = roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
-    let replaced = new.filter_map(|(&node, _)| Some((node, roster.unconfirmed_predecessor(manifest.job, node)?.host)));
+    let (spec, job) = (&roster.config.spec, manifest.job);
+    let mut new = roster.followers.iter().filter(|(_, it)| it.report.job.is_none()).map(|(&node, _)| node);
+    let replaced = new.clone().filter_map(|node| Some((node, roster.unconfirmed_predecessor(job, node)?.host)));
     let (nodes, hosts): (Vec<_>, BTreeSet<_>) = replaced.unzip();
-    if hosts.len() > 1 && (manifest.has_open_stream() || spec.serve && spec.own_inputs) { nodes } else { Vec::new() }
+    let may_have_come = |node| {
+        roster.predecessor_elsewhere(job, node).is_some_and(|it| !hosts.contains(&it.host))
+            || roster.latest_process(job, node).is_none() && !roster.is_said_to_be_gone(node)
+    };
+    let are_most_of_any = || electorates(roster, manifest).any(|(_, team)| team.is_won(|node| nodes.contains(&node)));
+    let may_go_on = hosts.len() > 1 || hosts.len() == 1 && new.any(may_have_come) && are_most_of_any();
+    if may_go_on && (manifest.has_open_stream() || spec.serve && spec.own_inputs) { nodes } else { Vec::new() }
 }
 
 /// Says so if every node is heard, but the job cannot count on some of them.

@@ -91,6 +91,31 @@ pub fn an_empty_disk_makes_no_majority_beside_spares_for_hosts_that_may_go_on() 
     job
 }
 
+/// The first host wins the tie, and goes on with the last, of whose return the second has not heard.
+pub fn a_host_that_has_left_may_be_back_beside_the_one_that_wins_a_tie() -> Script {
+    let mut job = half_saved(3, |it| {
+        it.serve();
+        it.spec.own_inputs = true;
+    });
+    job.terminate([2]);
+    job.wait_until("it has left", |job| !job.is_running(2));
+    job.await_whole_team();
+    let epoch = job.status().epoch;
+    job.partition(&[1]);
+    job.start([2]);
+    await_work(&mut job, &[0, 2], epoch);
+    job.destroy([0, 2]);
+    [0, 2].into_iter().for_each(|node| job.network().move_port(node));
+    job.heal();
+    job.start([0, 2]);
+    assert_form_no_team(&mut job, &[0, 2]);
+    job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 0"));
+    job.kill([2]);
+    job.start_without([2], &[0]);
+    job.await_whole_team();
+    job.abandon()
+}
+
 /// The restarted nodes have forgotten that the team has shrunk without them, and found a second Raft group.
 pub fn most_nodes_with_old_disks_form_no_second_team() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..8));
