@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::roster::{Follower, Roster};
-use super::succession::{self, Lack};
+use super::succession::{self, Lack, Rivals};
 use crate::config::FolderBeside;
 use crate::control::discovery::wait_for_silent_nodes;
 use crate::protocol::job_state::{Command, JobManifest, Mending, Outcome};
@@ -165,7 +165,8 @@ impl Adoption {
                 let is_any_new = roster.followers.values().any(|it| it.report.epoch == 0);
                 let is_wait_over = roster.now >= roster.epoch_began + wait_for_silent_nodes(&roster.config);
                 let may_be_new_run = is_any_new && !succession::goes_on_anyway(roster, first, is_wait_over);
-                let lacks_majority = succession::right_to_go_on(roster, first, |_| true) == Err(Lack::Majority);
+                let lacks_majority =
+                    succession::right_to_go_on(roster, first, Rivals::OfClients, |_| true) == Err(Lack::Majority);
                 if lacks_majority || roster.config.spec.own_inputs && may_be_new_run {
                     succession::await_absent(roster, first)?;
                 }

@@ -15,7 +15,7 @@ use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use super::slow_links::SlowLinks;
-use super::succession::{Lack, right_to_go_on};
+use super::succession::{Lack, Rivals, right_to_go_on};
 use crate::protocol::job_state::{Link, link};
 use crate::protocol::messages::{Phase, Report, State};
 use crate::protocol::view::least_link_timeout;
@@ -175,7 +175,8 @@ impl Holdups {
         let would_cost_copy =
             || roster.manifest().has_open_stream() && hosts(others().collect()) < hosts(ready.iter().collect());
         let is_other = |node| ready.contains(&node) && !sick.contains_key(&node);
-        let would_lack_majority = || right_to_go_on(roster, roster.manifest(), is_other) == Err(Lack::Majority);
+        let would_lack_majority =
+            || right_to_go_on(roster, roster.manifest(), Rivals::OfClients, is_other) == Err(Lack::Majority);
         if !sick.is_empty() && rest.len() >= 2 && !would_pause && !would_cost_copy() && !would_lack_majority() {
             self.is_evicting = true;
             orders.extend(sick.into_iter().map(|(node, complaint)| Order::Evict(node, complaint, Some(cost))));

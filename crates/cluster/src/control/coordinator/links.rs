@@ -18,7 +18,7 @@ use super::events::{Effect, Order};
 use super::liveness::Liveness;
 use super::quarantine::Quarantine;
 use super::roster::Roster;
-use super::succession::{self, Right};
+use super::succession::{self, Right, Rivals};
 use crate::protocol::job_state::{Link, link};
 use crate::protocol::view::least_link_timeout;
 use crate::source::list_numbers;
@@ -179,7 +179,7 @@ impl Links {
         let stays = |node| roster.stays(node) && !left_out.contains(&node);
         let is_next = |node| stays(node) || !roster.stays(node) && !self.cut_off_from(node).any(stays);
         roster.followers.keys().filter(|&&node| is_next(node)).count() >= roster.config.spec.copies()
-            && succession::right_to_go_on(roster, roster.manifest(), is_next) == Ok(Right::Certain)
+            && succession::right_to_go_on(roster, roster.manifest(), Rivals::OfClients, is_next) == Ok(Right::Certain)
     }
 }
 

@@ -52,15 +52,26 @@ pub(super) enum Lack {
     Bindings,
 }
 
-/// Says whether these nodes may go on with a job. No job is adopted and no team is formed without this, whoever leads.
+/// Which other processes would do harm by going on too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rivals {
+    /// Those that a client could give other reads, or leave serving.
+    OfClients,
+    /// Any, since they may have been started with other reads, or have missed a stop.
+    All,
+}
+
+/// Says whether these nodes may go on with a job. No job is adopted, no team is formed and no stop is final without this, whoever leads.
 pub(super) fn right_to_go_on(
     roster: &Roster,
     manifest: &JobManifest,
+    feared: Rivals,
     is_member: impl Fn(usize) -> bool,
 ) -> Result<Right, Lack> {
-    let right = if !could_split(roster, manifest) || have_no_rival(roster, manifest, &is_member) {
+    let is_lenient = feared == Rivals::OfClients;
+    let right = if is_lenient && !could_split(roster, manifest) || have_no_rival(roster, manifest, &is_member) {
         Right::Certain
-    } else if may_go_on_in_doubt(roster, manifest) {
+    } else if is_lenient && may_go_on_in_doubt(roster, manifest) {
         Right::InDoubt
     } else {
         return Err(Lack::Majority);
@@ -249,15 +260,14 @@ pub(super) fn doubt_of_replacements(roster: &Roster, manifest: &JobManifest) -> 
 /// The addresses of some nodes are `refusing` connections.
 pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool {
     let (manifest, knows) = (roster.manifest(), |node| roster.followers.get(&node).is_some_and(|it| it.knows_of_stop));
+    let have_right = || right_to_go_on(roster, manifest, Rivals::All, knows).is_ok();
     if (0..roster.nodes()).any(|node| may_predecessor_publish(roster, node)) {
         false
     } else if is_no_process_elsewhere(roster, manifest) && roster.followers.values().all(|it| it.knows_of_stop) {
         true
     } else if manifest.job == 0 {
         // Nodes that have lost their disks cannot know whether the others run the job already.
-        roster.followers.values().all(|it| it.manifest_job.is_none())
-            && may_begin(roster, knows)
-            && have_no_rival(roster, manifest, knows)
+        roster.followers.values().all(|it| it.manifest_job.is_none()) && may_begin(roster, knows) && have_right()
     } else {
         let informed_hosts =
             BTreeSet::from_iter((0..roster.nodes()).filter(|&it| knows(it)).map(|it| hash_of(&roster.host_of(it))));
@@ -274,7 +284,7 @@ pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool
         };
         let may_publish =
             could_any_node_publish(roster) && !(0..roster.nodes()).all(|node| knows(node) || has_ended(node));
-        !may_publish && (!could_split(roster, manifest) || have_no_rival(roster, manifest, knows))
+        !may_publish && (!could_split(roster, manifest) || have_right())
     }
 }
 
@@ -400,7 +410,7 @@ pub(super) fn way_out(roster: &Roster) -> String {
 
 /// Lets the followers adopt a job, or says whom they wait for.
 pub(super) fn await_absent(roster: &Roster, manifest: &JobManifest) -> Result<(), String> {
-    if have_no_rival(roster, manifest, |_| true) {
+    if right_to_go_on(roster, manifest, Rivals::All, |_| true).is_ok() {
         return Ok(());
     }
     if let Some(reason) = unread_folders(roster, manifest) {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use thresh_report::Fault;
 
 use super::admission::{doubt_under_force, refusal};
-use super::succession::{Lack, Right};
+use super::succession::{Lack, Right, Rivals};
 use super::{Coordinator, succession};
 use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
@@ -107,7 +107,8 @@ impl Coordinator {
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_current = latest == old.epoch && succession::is_followed(roster);
-        let right = || succession::right_to_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
+        let right =
+            || succession::right_to_go_on(roster, roster.manifest(), Rivals::OfClients, |it| team.contains_key(&it));
         let is_doubt_over = old.doubted.contains(&old.epoch) && right() == Ok(Right::Certain);
         let is_sound = roster.is_whole() && is_current && kept > 0 && !is_doubt_over;
         let want = || self.want_of_batches().or_else(|| self.want_of_certainty());
