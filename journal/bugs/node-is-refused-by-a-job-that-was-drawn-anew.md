@@ -1,4 +1,4 @@
-# A node is refused by a job that was drawn anew from the same files (open)
+# A node was refused by a job that was drawn anew from the same files
 
 **Found by.** A sweep of the simulator: seed 41031448.
 
@@ -7,7 +7,13 @@
 **Cause.** Most nodes may draw a job of files without hearing the rest. It gets a new id, and a process that has worked on one job never joins another.
 Under `--peers` a new job needs every node, or `--gone`. So it takes a launcher that replaces most tasks of a run and leaves the rest alive.
 
-**What was weighed.** Nothing was built. Exit 75 would make a loop start a leftover of the last sample again within the next one's job. Exit 0 needs proof that the new job has the same reads.
-The process could begin again as a new incarnation, which would be admitted like any restart. That is the fix to try.
+**Fix.** Where all nodes have one command, such a node stands by if it has the same files and the same OUT, and ends as the job does.
 
-**Test.** `a_node_whose_job_was_drawn_anew_takes_part_in_that` is expected to fail.
+| Other option | Why not |
+|---|---|
+| Exit with 75 | A loop would start a leftover of the last sample again within the next one's job |
+| Begin again as a new incarnation | It could then work too, but the node's threads may still hold the old job's memory and files |
+
+**Test.** `a_node_whose_job_was_drawn_anew_succeeds_with_that`, which was an expected failure, and that seed.
+
+**Cost.** The node does no work in the new job.

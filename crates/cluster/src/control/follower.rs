@@ -236,7 +236,9 @@ impl Follower {
             self.success.send_replace(Some(success.clone()));
         }
         // The leader of a new Raft group is behind until it has heard from enough nodes.
-        let is_behind = !latest.view.follows(&known.view);
+        // A process that has worked on another job only awaits the end of this one.
+        let is_of_other_job = latest.job != 0 && self.progress.report().job.is_some_and(|job| job != latest.job);
+        let is_behind = !latest.view.follows(&known.view) && !is_of_other_job;
         if latest.are_reads_settled && !is_behind {
             self.progress.note_settled_reads(latest.job);
         }

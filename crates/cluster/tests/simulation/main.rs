@@ -316,7 +316,6 @@ fn a_seed_in_which_a_leader_once_gave_way_to_its_own_group_passes() {
 #[test]
 fn rare_seeds_are_expected_to_fail() {
     expect_failure(51_017_370, &Run::Elastic, "has not saved a batch in time");
-    expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(61_034_575, &Run::Paired, "left out: lost node 6: it cannot reach nodes 0");
     expect_failure(61_104_659, &Run::Elastic, "no progress");
@@ -399,7 +398,7 @@ fn seeds_that_once_drew_a_second_job_pass() {
 
 #[test]
 fn seeds_that_once_failed_a_node_of_a_job_that_succeeded_pass() {
-    campaign::run_all(vec![7_020_462, 7_072_440, 27_002_124], &Run::Random);
+    campaign::run_all(vec![7_020_462, 7_072_440, 27_002_124, 41_031_448], &Run::Random);
     campaign::run_all(vec![43_038_586], &Run::AimedAtPairs);
 }
 

@@ -27,7 +27,7 @@ scripts! {
     a_stop_ends_the_nodes_that_only_its_client_reaches: run_scenario(12),
     a_slow_node_stays_if_the_rest_would_lack_a_majority: run_scenario(8),
     a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry: expect_failures("while it was out of touch"),
-    a_node_whose_job_was_drawn_anew_takes_part_in_that: expect_failures("node 2 is left over from an earlier job"),
+    a_node_whose_job_was_drawn_anew_succeeds_with_that: run_scenario(12),
     most_hosts_serve_on_though_some_are_just_back_from_a_cut: expect_failures("until four serve"),
 }
 
@@ -98,7 +98,7 @@ fn a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry() -> Script {
 }
 
 /// See journal/bugs/node-is-refused-by-a-job-that-was-drawn-anew.md.
-fn a_node_whose_job_was_drawn_anew_takes_part_in_that() -> Script {
+fn a_node_whose_job_was_drawn_anew_succeeds_with_that() -> Script {
     let mut workload = Workload::streamed(&[0, 1, 2]);
     lanes::compress(&mut workload, 1);
     let mut job = Script::of(workload);

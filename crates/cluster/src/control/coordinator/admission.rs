@@ -48,7 +48,7 @@ pub(super) fn refusal(roster: &Roster, adoption: &Adoption, node: usize) -> Opti
         // A job that is resumed may have saved all that was in the file.
         let file = follower.absent_file().filter(|_| !adoption.has_manifests() && !adoption.is_gathering(roster))?;
         Some(format!("node {node} cannot find `{file}`; check the path"))
-    } else if follower.report.job.is_some_and(|job| job != manifest.job) {
+    } else if has_other_job(roster, node) && !may_await_success(roster, adoption, node) {
         Some(left_over())
     } else if follower.has_other_out(node, manifest) && !roster.is_cold_start() {
         // It may be the next job in its host's loop, which must not get this job's contigs.
@@ -63,6 +63,22 @@ pub(super) fn refusal(roster: &Roster, adoption: &Adoption, node: usize) -> Opti
         let is_its_own_matter = roster.config.spec.own_inputs || roster.state.outcome.is_some();
         follower.misfit.clone().filter(|_| is_its_own_matter).or_else(|| doubt().map(too_late))
     }
+}
+
+/// Whether a follower has worked on another job. It holds that job's results, and so joins no team.
+pub(super) fn has_other_job(roster: &Roster, node: usize) -> bool {
+    roster.followers[&node].report.job.is_some_and(|job| job != roster.manifest().job)
+}
+
+/// Whether this job's success would be that of such a follower too. It is if most nodes have lost their disks, and have drawn a job of
+/// files anew from the one command that all have.
+fn may_await_success(roster: &Roster, adoption: &Adoption, node: usize) -> bool {
+    let (follower, config) = (&roster.followers[&node], &roster.config);
+    let former = follower.report.job.and_then(|job| adoption.manifest_of(job));
+    // It has this job's manifest if an earlier leader has let it wait.
+    let had_same_out = follower.manifest_job == Some(roster.manifest().job)
+        || former.is_some_and(|it| !it.has_other_out(config.node, crate::out_digest(&config.out)));
+    !config.spec.own_inputs && had_same_out && follower.misfit.is_none() && !roster.manifest().has_stream()
 }
 
 /// Ends a job whose nodes have one command, if one of them sees other inputs. Nothing says which of them are meant.

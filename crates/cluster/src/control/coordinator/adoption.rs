@@ -104,6 +104,11 @@ impl Adoption {
         self.manifests.contains_key(&job)
     }
 
+    /// What the followers have brought of this job.
+    pub fn manifest_of(&self, job: u64) -> Option<&JobManifest> {
+        self.manifests.get(&job)
+    }
+
     /// The latest epoch that any follower had heard of when it came.
     pub fn latest_epoch(&self) -> u64 {
         self.manifests.values().map(|it| it.view.epoch).max().unwrap_or(0)

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use thresh_report::Fault;
 
-use super::admission::{doubt_under_force, refusal};
+use super::admission::{doubt_under_force, has_other_job, refusal};
 use super::succession::{Lack, Right, Rivals};
 use super::{Coordinator, succession};
 use crate::config::host_part;
@@ -33,6 +33,7 @@ impl Coordinator {
         let is_still_slow = roster.departures.contains_key(&node) && roster.is_late(node);
         let report = &roster.followers[&node].report;
         refusal(roster, &self.adoption, node).or_else(|| doubt_under_force(roster, node)).is_none()
+            && !has_other_job(roster, node)
             && !(report.is_leaving && report.has_handed_over)
             && !self.quarantine.holds(roster.now, node, is_needed)
             && (is_needed || self.is_fit(node, is_member) && !is_still_slow)
