@@ -49,16 +49,17 @@ pub fn the_only_heir_gets_all_batches_however_slow_it_is() -> Script {
 
 /// The client goes on all the while, and the heir is slow to read its copies when it is asked to.
 pub fn hosts_that_have_handed_over_take_no_more_batches() -> Script {
-    let mut job = job_of(6, |it| {
-        it.racks = vec![0, 0, 1, 1, 2, 2];
+    let racks = pick(&[vec![0, 0, 1], vec![0, 0, 1, 1]]);
+    let mut job = job_of(racks.len(), |it| {
+        it.racks = racks;
         it.enlarge(10);
         it.cut_into(600);
     });
     job.start_all();
     job.await_whole_team();
-    let (heir, client) = (pick(&[0, 5]), job.start_to_save_slowly());
-    job.wait(seconds(pick(&[2, 5])));
-    job.afflict([heir], Some(Ailment::Slow(pick(&[10, 30]))));
+    let (heir, client) = (pick(&[0, 1]), job.start_to_save_slowly());
+    job.wait(seconds(pick(&[5, 10])));
+    job.afflict([heir], Some(Ailment::Slow(pick(&[30, 100]))));
     let leaving = job.others(&[heir]);
     take_away(&mut job, &leaving);
     job.afflict([heir], None);
@@ -239,7 +240,8 @@ fn with_two_sides() -> Script {
         _ if one_in(2) => workload.racks = vec![0, 0, 1, 1],
         _ => workload.spec.most_copies = 3,
     }
-    workload.cut_into(60);
+    workload.enlarge(10);
+    workload.cut_into(600);
     let mut job = Script::of(workload);
     job.start_all();
     job.await_whole_team();
@@ -250,7 +252,7 @@ fn with_two_sides() -> Script {
 fn replace_second_side(job: &mut Script) {
     job.destroy([2, 3]);
     await_copies(job, 2);
-    job.afflict([2, 3], Some(Ailment::Slow(200)));
+    job.afflict([2, 3], Some(Ailment::Slow(40)));
     job.start([2, 3]);
 }
 
