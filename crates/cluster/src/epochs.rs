@@ -108,7 +108,10 @@ impl Epochs {
                 (None, Vec::new(), links)
             }
         };
-        if let Some(Membership(team)) = &team {
+        if self.node_context.store.takes_no_more() {
+            drop(team);
+            reporter.set_state(State::Broken { accused: Vec::new(), cause: "it has left".to_owned() });
+        } else if let Some(Membership(team)) = &team {
             reporter.join(team, &members);
             let needs_disk = !job_update.view.only_supplies(self.node_context.config.node, members.len());
             if needs_disk && let Err(cause) = self.manifest.await_job(job_update.job).await {

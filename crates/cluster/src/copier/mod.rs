@@ -118,7 +118,7 @@ impl Copier {
             let epoch = Some(self.follower.job_update.borrow().view.epoch);
             let round = match self.due().filter(|&(goal, _)| goal != Goal::GivenToTeam || given != epoch) {
                 Some((_, wait)) if since.elapsed() < wait => continue,
-                Some((goal, _)) => Some((goal, self.copy(goal).await)),
+                Some((goal, _)) => Some((goal, self.copy(goal, Duration::ZERO).await)),
                 None => None,
             };
             match round {
@@ -134,7 +134,7 @@ impl Copier {
     fn due(&self) -> Option<(Goal, Duration)> {
         let Follower { config, contact, progress, store, job_update, .. } = &*self.follower;
         let (contact, report) = (*contact.borrow(), progress.report());
-        if contact.has_ended {
+        if contact.has_ended || report.has_withdrawn {
             None
         } else if contact.does_team_copy(config) {
             let is_relied_on = job_update.borrow().admitted && store.is_sound();
@@ -153,9 +153,12 @@ impl Copier {
         let files = self.files_to_hand_over(&node, &manifest).await;
         let (store, mut reading) = (&self.follower.store, pin!(self.read_own_files(node, manifest, files)));
         let (mut goal, mut has_read, mut has_verified, mut activity) = (Goal::HandedOver, false, false, None);
+        // On a link that is full, every answer may take longer than a dead node is waited for.
+        let mut delay = Duration::ZERO;
         loop {
             has_read = has_read || reading.as_mut().now_or_never().is_some();
-            let round = self.copy(std::mem::replace(&mut goal, Goal::HandedOver)).await;
+            let more_time = delay.min(deadline - (Instant::now() + LEAST_LINK_TIMEOUT / 2));
+            let round = self.copy(std::mem::replace(&mut goal, Goal::HandedOver), more_time).await;
             let before = activity.replace(store.activity());
             let has_read_on = !has_read && (before.is_none() || before != activity && round == Round::Done);
             if round == Round::Advanced || has_read_on {
@@ -164,7 +167,10 @@ impl Copier {
             let has_time = Instant::now() + REST + LEAST_LINK_TIMEOUT / 2 < deadline;
             match round {
                 Round::Advanced => {}
-                Round::Stalled if has_time => sleep(REST).await,
+                Round::Stalled if has_time => {
+                    delay += LEAST_LINK_TIMEOUT;
+                    sleep(REST).await;
+                }
                 Round::Done if !has_read && has_time => sleep(REST / 10).await,
                 Round::Done if !has_verified => (goal, has_verified) = (Goal::Verified, true),
                 Round::Stalled | Round::Done | Round::Alone => return,
@@ -208,8 +214,8 @@ impl Copier {
         }
     }
 
-    /// Works for one round.
-    async fn copy(&self, goal: Goal) -> Round {
+    /// Works for one round, and gives the others so much `more_time` than usual to answer.
+    async fn copy(&self, goal: Goal, more_time: Duration) -> Round {
         let (Follower { config, store, progress, contact, .. }, rpc) = (&*self.follower, &*self.rpc.lock().await);
         let mut replicas = store.all_replicas();
         let Some(manifest) = self.follower.manifest.latest() else { return Round::Done };
@@ -237,7 +243,7 @@ impl Copier {
         let keys = replicas.iter().map(|it| (it.version.id, it.version.digest)).collect();
         let request = if verifies { SpareRequest::HoldsSound(keys) } else { SpareRequest::Holds(keys) };
         let question = &Request::Spare { job: manifest.job, request };
-        let limit = answer_limit(&manifest) + TIME_TO_VERIFY * u32::from(verifies);
+        let limit = answer_limit(&manifest) + more_time + TIME_TO_VERIFY * u32::from(verifies);
         let request = SpareRequest::KeepManifest(Box::new(manifest.clone()));
         let introduction = &Request::Spare { job: manifest.job, request };
         let ask = |node| async move {

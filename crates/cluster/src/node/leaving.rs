@@ -13,6 +13,8 @@ use crate::stopwatch::unless_still;
 
 /// A node that is leaving waits this long to hand over its reads, and longer only while that advances.
 const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
+/// On a thin link, batches starve its heartbeats, and each team gives it up before one has arrived. After so many it does without.
+const MOST_FRUITLESS_TEAMS: usize = 2;
 
 impl Node {
     /// Has the team take over whatever only this node has, while [`Node::run`] runs. The process should end once this returns.
@@ -39,15 +41,31 @@ impl Node {
             let has_begun = |it: Report| it.state == State::Working && it.phase != Phase::START;
             self.context.traffic.calls.is_any_open() || progress.is_advancing() && has_begun(progress.report())
         };
-        let (mut deadline, mut was_idle, mut sent) = (began + TIME_TO_LEAVE, began, self.context.traffic.bytes().0);
-        while is_awaited() && (Instant::now() < deadline || is_at_work()) {
+        let losses = || job_update.borrow().faults.iter().filter(|it| it.node == Some(config.node)).count();
+        let supplied = || (self.context.traffic.bytes().0, progress.report().batches);
+        let (mut deadline, mut was_idle) = (began + TIME_TO_LEAVE, began);
+        let ((mut sent, mut saved), mut fruitless_from) = (supplied(), losses());
+        while is_awaited()
+            && (Instant::now() < deadline || is_at_work())
+            && losses() < fruitless_from + MOST_FRUITLESS_TEAMS
+        {
             if !is_at_work() {
                 was_idle = Instant::now();
             }
-            if std::mem::replace(&mut sent, self.context.traffic.bytes().0) < sent || was_idle.elapsed() > LATELY {
+            let (bytes, batches) = supplied();
+            if bytes > sent || was_idle.elapsed() > LATELY {
                 deadline = Instant::now() + TIME_TO_LEAVE;
             }
+            if bytes > sent || batches > saved {
+                fruitless_from = losses();
+            }
+            (sent, saved) = (bytes, saved.max(batches));
             tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        // What was sent of its own file may still fill the link.
+        let owes_file = |it: &_| progress.report().may_owe_file(config.node, it, |node| node != config.node);
+        if self.context.manifest.inspect(owes_file) == Some(true) {
+            deadline = deadline.max(Instant::now() + TIME_TO_LEAVE);
         }
         self.context.store.take_no_more();
         self.copier.hand_over(self.context.clone(), deadline).await;

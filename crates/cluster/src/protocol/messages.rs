@@ -226,6 +226,8 @@ pub(crate) struct Report {
     pub is_stuck: bool,
     /// Whether it has been asked to [leave](crate::Node::leave).
     pub is_leaving: bool,
+    /// Whether it is past that, and gives what is left to any node, so that no team may take it in.
+    pub has_withdrawn: bool,
     /// Whether it has given this team all that it was asked to supply.
     pub has_handed_over: bool,
     /// Whether it has `--force`, and a later command with that option and the same OUT has named other reads for its node.

@@ -295,6 +295,10 @@ impl Store {
         self.state.lock().is_handing_over = true;
     }
 
+    pub fn takes_no_more(&self) -> bool {
+        self.state.lock().is_handing_over
+    }
+
     /// The sources of which there is any replica.
     pub fn sources(&self) -> BTreeSet<SourceId> {
         self.state.lock().replicas.keys().map(|(id, _)| id.source).collect()

@@ -34,7 +34,7 @@ impl Coordinator {
         let report = &roster.followers[&node].report;
         refusal(roster, &self.adoption, node).or_else(|| doubt_under_force(roster, node)).is_none()
             && !has_other_job(roster, node)
-            && !(report.is_leaving && report.has_handed_over)
+            && !(report.is_leaving && report.has_handed_over || report.has_withdrawn)
             && !self.quarantine.holds(roster.now, node, is_needed)
             && (is_needed || self.is_fit(node, is_member) && !is_still_slow)
     }
