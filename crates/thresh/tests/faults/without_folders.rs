@@ -15,10 +15,16 @@ fn fill_disks(job: &Job, nodes: &[usize]) {
 
 #[test]
 fn the_folder_that_a_node_has_gone_without_does_not_revive_the_job() {
+    [DiskFault::Unusable(Some(libc::ENOSPC)), DiskFault::OnlyReadable]
+        .into_iter()
+        .for_each(run_again_after_going_without);
+}
+
+fn run_again_after_going_without(fault: DiskFault) {
     let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.with("--force").start();
     job.run_until(job.all(), Spot::COUNT);
     job.kill(job.all());
-    fill_disks(&job, &[2]);
+    job.change(|script| script.disks = [(2, fault)].into());
     job.release_all();
     job.start_all();
     job.succeeds();
