@@ -1,4 +1,4 @@
-# A simulated job that is restarted waits for a crawling disk for longer than the judge allows
+# A simulated job that is restarted waits for a crawling disk for longer than the judge allows (open)
 
 **Found by.** A sweep of fresh seeds. Seed 11007852 of the jobs with mate pairs fails.
 
@@ -10,8 +10,15 @@ The others cannot go on without it, and the judge finds no progress.
 With that part, the others waited, but the judge still found no progress, since it did not count the check.
 
 **Fix.** The judge was wrong. A resumed job with a stream needs every node, and the manual says that it waits for as long as a check advances. The judge now takes each read of a sick disk by a starting node for progress.
-A check that stands still fails the seed as before.
+A check that stands still fails the seed as before, and so does one that reads more than a single check can need.
 
-**Test.** `seeds_in_which_a_restart_needs_a_crawling_disk_pass`.
+**What stays open.** The wait itself. The others cannot do without that node, since its disk may have the only record of an acknowledged batch.
+
+| Option | Why it was not built |
+|---|---|
+| Read ahead | It would hide the wait in the simulator, whose disk charges for each call. On a real one the kernel does that, and the bytes take the time |
+| Join once the bindings are read, and check the batches later | A team counts each copy from its first step, and takes the totals of the reads from their bodies |
+
+**Test.** `seeds_in_which_a_restart_needs_a_crawling_disk_pass`. `a_resumed_job_does_not_wait_for_a_crawling_disk` is expected to fail.
 
 **Cost.** None. The product is unchanged.

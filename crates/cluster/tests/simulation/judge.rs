@@ -312,6 +312,12 @@ impl Judge {
         record.disks[node].durable().iter().any(is_manifest) && record.harms.iter().all(|harm| harm.node != node)
     }
 
+    /// A node that starts reads the header and the body of each record, and may have to search for the next.
+    pub fn reads_of_one_check(&self, node: usize) -> usize {
+        let image = self.disk(node).written();
+        image.values().map(|file| 3 * (1 + memchr::memmem::find_iter(file, MAGIC).count())).sum()
+    }
+
     /// The nodes that have begun their program in each epoch.
     pub fn teams(&self) -> BTreeMap<u64, BTreeSet<usize>> {
         self.record.lock().teams.clone()

@@ -29,6 +29,7 @@ scripts! {
     a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry: expect_failures("while it was out of touch"),
     a_node_whose_job_was_drawn_anew_succeeds_with_that: run_scenario(12),
     most_hosts_serve_on_though_some_are_just_back_from_a_cut: expect_failures("until four serve"),
+    a_resumed_job_does_not_wait_for_a_crawling_disk: expect_failures("waited in vain until the others are at work"),
 }
 
 fn expect_failures(name: &str, words: &str) {
@@ -127,4 +128,19 @@ fn most_hosts_serve_on_though_some_are_just_back_from_a_cut() -> Script {
     job.await_status("four serve", |it| it.published && Script::members_of(it) == [0, 1, 5, 6]);
     job.stop_at(&[0, 1, 5, 6]).unwrap();
     job
+}
+
+/// See journal/bugs/restart-waits-for-a-crawling-disk.md.
+fn a_resumed_job_does_not_wait_for_a_crawling_disk() -> Script {
+    let mut workload = Workload::streamed(&[0, 1, 2]);
+    workload.enlarge(10);
+    workload.cut_into(600);
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.save_half();
+    job.kill(0..3);
+    job.afflict([2], Some(Ailment::Slow(400)));
+    job.start_all();
+    job.wait_until("the others are at work", |job| job.epoch_at_work(0).is_some());
+    job.abandon()
 }

@@ -61,6 +61,8 @@ pub struct World {
     saved_batches: usize,
     /// The reads of the disks whose nodes were starting at the last review.
     reads_at_start: usize,
+    /// How many of those have counted as progress since the last fault.
+    excused_reads: usize,
     /// The need for which a node has failed. The rest can then only follow it.
     failed_for: Option<Need>,
     /// Whether `stop` has ended the job where it was heard, and has rightly said that other nodes may be going on.
@@ -101,6 +103,7 @@ impl World {
             last_review: Duration::ZERO,
             saved_batches: 0,
             reads_at_start: 0,
+            excused_reads: 0,
             failed_for: None,
             is_stopped_in_part: false,
             backups: vec![Image::new(); judge.workload.nodes()],
@@ -202,6 +205,7 @@ impl World {
             self.gone.extend(&blow.ports);
         }
         self.note_circumstances(&blow);
+        self.excused_reads = 0;
         self.judge.check_nothing_is_destroyed();
         blow.strike(&mut self.cluster, &self.backups);
         let victims = blow.ports.iter().copied().collect();
@@ -355,7 +359,16 @@ impl World {
             |node: &Port| self.lasting_fault.iter().any(|it| it.kind == Kind::SickDisk && it.ports.contains(node));
         let starting = self.nodes().filter(|node| is_sick(node) && self.cluster.is_starting(*node));
         let reads = starting.map(|node| self.judge.disk(node).reads()).sum();
-        let has_checked_more = std::mem::replace(&mut self.reads_at_start, reads) < reads;
+        let one_check: usize = match reads {
+            0 => 0,
+            _ => self.nodes().filter(is_sick).map(|node| self.judge.reads_of_one_check(node)).sum(),
+        };
+        let new_reads = match std::mem::replace(&mut self.reads_at_start, reads) {
+            0 => 0,
+            before => usize::saturating_sub(reads, before),
+        };
+        self.excused_reads += new_reads;
+        let has_checked_more = new_reads > 0 && self.excused_reads <= one_check;
         if needs.is_empty() && self.present_needs().next().is_some()
             || keeps_sick_host && has_saved_more
             || has_checked_more
