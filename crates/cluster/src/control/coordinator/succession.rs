@@ -199,9 +199,9 @@ fn have_no_rival(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usi
     let teams = last_teams(roster, manifest);
     let is_witness = |node: usize, it: &Follower| {
         let latest = roster.latest_process(manifest.job, node);
-        let has_had_another = |(&epoch, absent): (&u64, &Vec<usize>)| {
-            let is_concerned = ![0, it.report.epoch].contains(&epoch) && absent.binary_search(&node).is_err();
-            is_concerned
+        // That holds for a team without its node too, since the absent break a tie.
+        let has_had_another = |&epoch: &u64| {
+            ![0, it.report.epoch].contains(&epoch)
                 && latest.is_some_and(|latest| {
                     latest.incarnation != it.incarnation || latest.has_returned && latest.since > epoch
                 })
@@ -210,7 +210,7 @@ fn have_no_rival(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usi
         let was_in_met_team = has_met(it.report.epoch)
             || latest.is_some_and(|latest| latest.incarnation == it.incarnation && has_met(latest.since));
         it.report.job.map_or(it.hello.past == Past::None || was_in_met_team, |job| job == manifest.job)
-            && !teams.iter().any(has_had_another)
+            && !teams.keys().any(has_had_another)
     };
     let are_all_heard = is_no_process_elsewhere(roster, manifest) && unread_folders(roster, manifest).is_none();
     let has_moved_on = |epoch, it: &Follower| epoch < it.report.epoch && it.report.epoch == manifest.view.epoch;

@@ -71,11 +71,16 @@ fn a_closing_is_not_acknowledged_until_most_of_the_team_has_it() {
 
 #[test]
 fn a_process_that_has_been_replaced_makes_no_majority() {
-    for is_replaced in [true, false] {
+    for (is_replaced, is_absent) in [(true, false), (false, false), (true, true), (false, true)] {
         let mut leader = Leader::with_stream();
         let old = leader.replace_node();
+        let last = if is_replaced { (2, 2, old) } else { (2, 7, leader.awaiting()) };
+        for lost in [2, 3].into_iter().filter(|_| is_absent) {
+            leader.on(Event::Gone(lost));
+            (0..2).for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+        }
+        assert_eq!(leader.team().1.len(), if is_absent { 2 } else { 4 });
         let (latest, manifest) = (leader.awaiting(), leader.coordinator.state().manifest.clone());
-        let last = if is_replaced { (2, 2, old) } else { (2, 7, latest.clone()) };
         // Nodes 1 and 2 win a tie.
         let mut other = Leader::new();
         for (node, incarnation, report) in [(1, 1, latest), last] {
