@@ -37,6 +37,7 @@ The node's questions to the others time out three times in a row, and it ends. O
 ## Batches that came after the hand-over
 
 An independent tester of recorded histories, a model, sent SIGTERM to five of six hosts during a stream. In one of 28 runs, an acknowledged batch was then on no host that stayed.
+Another then lost over 40 batches in half of its runs, when a team of two left together while the third host came back from a cut.
 
 **Cause.** A node that was still in the team went on saving batches while it handed over, by a list that could be 5 s old. Where only leaving nodes were in a second rack, both copies could go to those.
 

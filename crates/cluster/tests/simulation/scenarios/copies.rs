@@ -47,22 +47,28 @@ pub fn the_only_heir_gets_all_batches_however_slow_it_is() -> Script {
     job
 }
 
-/// The client goes on all the while, and the heir is slow to read its copies when it is asked to.
+/// No team can follow theirs, so that serves the client all the while. The heir is slow to read its copies when it is asked to.
 pub fn hosts_that_have_handed_over_take_no_more_batches() -> Script {
-    let racks = pick(&[vec![0, 0, 1], vec![0, 0, 1, 1]]);
-    let mut job = job_of(racks.len(), |it| {
-        it.racks = racks;
+    let mut job = job_of(3, |it| {
         it.enlarge(10);
         it.cut_into(600);
     });
     job.start_all();
     job.await_whole_team();
-    let (heir, client) = (pick(&[0, 1]), job.start_to_save_slowly());
-    job.wait(seconds(pick(&[5, 10])));
-    job.afflict([heir], Some(Ailment::Slow(pick(&[30, 100]))));
-    let leaving = job.others(&[heir]);
-    take_away(&mut job, &leaving);
-    job.afflict([heir], None);
+    let client = job.start_to_save_slowly();
+    job.wait(seconds(5));
+    job.partition(&[2]);
+    job.wait_until("the others go on", |job| {
+        job.status_at(&[0, 1]).is_some_and(|it| Script::members_of(&it) == [0, 1])
+    });
+    job.wait(seconds(2));
+    job.afflict([2], Some(Ailment::Slow(pick(&[30, 100]))));
+    job.terminate([0, 1]);
+    job.wait(seconds(2));
+    job.heal();
+    job.wait_until("they have left", |job| !job.is_running(0) && !job.is_running(1));
+    job.destroy([0, 1]);
+    assert!(!job.judge().has_lost_batch(), "they have left with the only copies");
     job.kill([client]);
     job.abandon()
 }
