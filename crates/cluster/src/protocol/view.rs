@@ -58,6 +58,9 @@ pub(crate) struct View {
     /// The epochs of those of its [teams](Self::teams) that were formed in doubt, while another may have been serving lookups, or
     /// may have been stopped.
     pub doubted: BTreeSet<u64>,
+    /// The incarnations that have said that other nodes are gone, each with the first epoch that was begun on that word.
+    #[serde(default)]
+    pub heeded: BTreeMap<u64, u64>,
 }
 
 impl View {

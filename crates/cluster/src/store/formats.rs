@@ -125,7 +125,8 @@ fn a_manifest_without_the_marks_of_blank_and_leaving_nodes_still_opens() {
     let earlier = MANIFEST
         .replace(r#", "address": null, "ip": null, "has_left": false, "replaced": []"#, "")
         .replace(r#" "audience": "All","#, "")
-        .replace(r#", "is_blank": false"#, "");
+        .replace(r#", "is_blank": false"#, "")
+        .replace(r#", "heeded": {}"#, "");
     let rewrite = |text: &str| decode(&frame(text.as_bytes(), 99), 99).unwrap().map(|(_, it)| encode(0, &it, 99));
     assert!(!earlier.contains("has_left") && !earlier.contains("is_blank"));
     assert_eq!(rewrite(&earlier).unwrap(), rewrite(MANIFEST).unwrap());

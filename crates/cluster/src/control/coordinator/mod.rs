@@ -327,6 +327,7 @@ impl Coordinator {
 
     /// Proposes the next change to the job state, if one is due. There is one proposal at a time.
     fn decide(&mut self) {
+        self.roster.let_words_lapse();
         let is_spreading_stop = self.is_spreading_stop();
         let (roster, adoption) = (&self.roster, &self.adoption);
         if self.is_proposing || roster.state.outcome.is_some() {

@@ -11,6 +11,7 @@ use crate::config::{Config, FolderBeside};
 use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process, Touched, hosts_in};
 use crate::protocol::messages::{Effort, Heartbeat, Hello, Past, Phase, Report, State, heartbeat_interval};
+use crate::protocol::view::View;
 use crate::source::{Declared, SourceKind, hash_of, list_numbers};
 
 /// TCP sends a lost packet again after this time at the earliest, if no other follows it.
@@ -35,6 +36,8 @@ pub(super) struct Follower {
     /// When a heartbeat last came late by a [`RETRANSMISSION`] or more.
     delayed: Option<Duration>,
     pub knows_of_stop: bool,
+    /// Whether the job has gone on since it said which nodes are gone.
+    has_been_heeded: bool,
     /// The [`Heartbeat::foreign_version`] that came with its hello.
     foreign_version: Option<u64>,
     pub report: Report,
@@ -43,6 +46,11 @@ pub(super) struct Follower {
 }
 
 impl Follower {
+    /// Whether its word that other nodes are gone still holds.
+    fn vouches(&self) -> bool {
+        !self.hello.gone.is_empty() && self.report.job.is_none() && !self.has_been_heeded
+    }
+
     pub fn has_other_out(&self, node: usize, manifest: &JobManifest) -> bool {
         manifest.has_other_out(node, self.hello.out.digest)
     }
@@ -73,6 +81,8 @@ pub(super) struct Roster {
     pub inputs: Inputs,
     /// The latest process of each node, by job, in any manifest that this leader has seen.
     processes: BTreeMap<u64, BTreeMap<usize, Process>>,
+    /// The incarnations that have told this leader that nodes are gone.
+    vouchers: BTreeSet<u64>,
     /// The node numbers of the present team.
     pub members: BTreeSet<usize>,
     /// Members that are to be left out of the next team.
@@ -99,6 +109,7 @@ impl Roster {
             followers,
             inputs,
             processes: BTreeMap::new(),
+            vouchers: BTreeSet::new(),
             members,
             lost,
             departures,
@@ -148,6 +159,7 @@ impl Roster {
         let &Heartbeat { node, incarnation, ref report, foreign_version, .. } = heartbeat;
         let manifest = hello.manifest.take().inspect(|it| self.note_processes(it));
         let misfit = self.misfit(self.manifest(), node, &hello.inputs);
+        self.vouchers.extend((!hello.gone.is_empty()).then_some(incarnation));
         self.inputs.share(node, report.epoch == 0, &mut hello.inputs);
         // A process that this leader has given up has been silent until now.
         let reported =
@@ -163,6 +175,7 @@ impl Roster {
             heartbeat_number: 0,
             delayed: None,
             knows_of_stop: false,
+            has_been_heeded: false,
             foreign_version,
             report,
             reported,
@@ -372,9 +385,36 @@ impl Roster {
         Redundancy { hosts: fit.hosts.max(all.hosts.min(2)), nodes: fit.nodes.max(all.nodes.min(2)), ..fit }
     }
 
-    /// A process's word lapses once it has worked on the job, since that node may be replaced later.
+    /// A process's word lapses once the job has gone on, with it or without, since that node may be replaced later.
     pub fn is_said_to_be_gone(&self, node: usize) -> bool {
-        self.followers.values().any(|it| it.report.job.is_none() && it.hello.gone.contains(&node))
+        self.followers.values().any(|it| it.vouches() && it.hello.gone.contains(&node))
+    }
+
+    /// The [`View::heeded`] of a team of this epoch.
+    pub fn heeded_in(&self, epoch: u64) -> BTreeMap<u64, u64> {
+        let mut heeded = BTreeMap::from_iter(self.vouchers.iter().map(|&it| (it, epoch)));
+        for (&incarnation, &first) in self.views().flat_map(|view| &view.heeded) {
+            heeded.entry(incarnation).and_modify(|it| *it = first.min(*it)).or_insert(first);
+        }
+        heeded
+    }
+
+    /// Ends the word of each process on which a team is known to have met.
+    pub fn let_words_lapse(&mut self) {
+        if !self.followers.values().any(Follower::vouches) {
+            return;
+        }
+        let at_work = self.followers.values().filter(|it| it.report.phase != Phase::START).map(|it| it.report.epoch);
+        let met = self.views().filter_map(|view| Some(view.teams().next()?.0)).chain(at_work).max().unwrap_or(0);
+        let heeded = self.heeded_in(u64::MAX);
+        for follower in self.followers.values_mut() {
+            follower.has_been_heeded |= heeded.get(&follower.incarnation).is_some_and(|&epoch| epoch <= met);
+        }
+    }
+
+    /// The present view, and those with which the followers have come.
+    fn views(&self) -> impl Iterator<Item = &View> {
+        self.followers.values().map(|it| &it.hello.view).chain([&self.manifest().view])
     }
 
     /// Whether this node has found the leader, or has been given up.

@@ -160,6 +160,7 @@ impl Coordinator {
             link_timeout: self.links.timeout(timeout_so_far, team.len()),
             spread: self.spread(),
             doubted,
+            heeded: roster.heeded_in(epoch),
         };
         let is_restarted = kept == 0 && roster.is_cold_start();
         let mut outs = if is_restarted { BTreeMap::new() } else { roster.manifest().arguments.outs.clone() };

@@ -179,6 +179,7 @@ scenarios! {
     splits::a_job_is_resumed_without_a_host_only_on_the_users_word: 1,
     splits::a_job_begins_without_most_nodes_on_the_users_word: 3,
     splits::the_users_word_lapses_once_the_job_goes_on: 6,
+    splits::the_users_word_lapses_though_the_node_that_got_it_stands_by: 12,
     splits::any_majority_has_a_founder_and_finds_it: 3,
     splits::a_link_that_refuses_connections_from_the_start_costs_only_one_of_its_ends: 60,
     splits::a_job_whose_stream_is_closed_outlives_either_of_two_hosts: 24,

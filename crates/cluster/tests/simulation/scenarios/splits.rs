@@ -204,6 +204,19 @@ pub fn the_users_word_lapses_once_the_job_goes_on() -> Script {
     job
 }
 
+pub fn the_users_word_lapses_though_the_node_that_got_it_stands_by() -> Script {
+    let mut job = Script::running(&[0, 1, 2, 3, 4, 5]);
+    job.kill(0..6);
+    job.afflict([5], Some(Ailment::Full));
+    job.start_without(3..6, &[0, 1, 2]);
+    await_work(&mut job, &[3, 4], 1);
+    job.start(0..3);
+    await_work(&mut job, &[0, 1, 2, 3, 4], 1);
+    job.partition(&[3, 4, 5]);
+    assert_form_no_team(&mut job, &[3, 4]);
+    job.abandon()
+}
+
 pub fn any_majority_has_a_founder_and_finds_it() -> Script {
     let mut job = Script::running(&[0; 36]);
     job.kill(0..17);
