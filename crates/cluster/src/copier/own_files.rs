@@ -59,7 +59,9 @@ pub(super) fn read(
     if !is_original(source, facts) {
         return Err("it may differ from the file that the job began with".into());
     }
-    let (files, origin) = (source.declared.files(), facts.stamp.as_origin(named.is_some_and(|it| it.has_alignments())));
+    let has_alignments =
+        node.config.inputs.iter().any(|it| it.id(manifest.job) == Some(source.id) && it.has_alignments());
+    let (files, origin) = (source.declared.files(), facts.stamp.as_origin(has_alignments));
     let keep = |ordinal, batch: Batch| -> Result<(), Box<dyn Error + Send + Sync>> {
         if !facts.are_current(&files, node.stamper) {
             return Err("it has been modified or moved".into());
