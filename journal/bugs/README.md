@@ -223,6 +223,7 @@ not in this repository, since the tests have taken their place.
 - [A job was not resumed without one of two files that were only named like mates](gone-file-named-like-a-mate-is-not-resumed.md)
 - [`--gone` lets the old reads of an edited file pass](gone-host-lets-the-old-reads-of-an-edited-file-pass.md)
 - [`--gone` did not resume a job whose stream only the absent node had named](gone-node-takes-its-stream-along.md)
+- [The `--gone` of a node that stood by never lapsed](gone-of-a-node-that-stands-by-never-lapses.md)
 - [`--gone` on one node did not end the wait for a lost node that was comparing its pipe](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
 - [A guest's link borrowed the group of its folder](guests-link-borrows-the-group-of-its-folder.md)
 - [`--haplotypes keep` left out many alleles (open in part)](haplotypes-keep-leaves-out-many-alleles.md)
@@ -390,7 +391,7 @@ not in this repository, since the tests have taken their place.
 - [A node that could start no more threads panicked](no-more-threads-is-a-panic.md)
 - [Nodes failed a successful job for a file that had been deleted after it was read](node-fails-a-successful-job-for-a-file-deleted-after-it-was-read.md)
 - [A node that had given up stayed, and failed beside a finished assembly](node-gives-up-and-stays-until-the-others-publish.md)
-- [A node is refused by a job that was drawn anew from the same files (open)](node-is-refused-by-a-job-that-was-drawn-anew.md)
+- [A node was refused by a job that was drawn anew from the same files](node-is-refused-by-a-job-that-was-drawn-anew.md)
 - [A node of another job came to lead, and refused all the others](node-of-another-job-ends-the-running-job.md)
 - [A node that hung in a lookup was never left out](node-that-hangs-in-a-lookup-is-never-left-out.md)
 - [Nodes that returned under another host's name split a job with a stream](node-that-moves-to-another-host-splits-the-job.md)
@@ -408,7 +409,7 @@ not in this repository, since the tests have taken their place.
 - [Standard input that does not block failed the job](non-blocking-standard-input-is-refused.md)
 - [Cleaning removed the true variants of a plastid's copies in the nucleus](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
 - [With one old disk and one unreadable disk, other reads replaced acknowledged ones](old-disk-and-unreadable-disk-let-other-reads-in.md)
-- [One bad sector in a header stops a job that is resumed with an open stream (open)](one-bad-sector-in-a-header-stops-a-resumed-job.md)
+- [One bad sector in a header stopped a job that was resumed with an open stream (open for several)](one-bad-sector-in-a-header-stops-a-resumed-job.md)
 - [One host's disk that turned read-only failed the whole job](one-disk-that-turns-read-only-fails-the-job.md)
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
 - [One failed listing of the state folder had acknowledged batches deleted](one-failed-listing-discards-acknowledged-batches.md)
@@ -427,6 +428,7 @@ not in this repository, since the tests have taken their place.
 - [Peers that differ in `--keep-state` or `--run-id` form one job](one-peer-without-keep-state-deletes-all-kept-reads.md)
 - [One failed open let a file count twice](one-read-error-lets-a-file-count-twice.md)
 - [One failed read made single reads of two files of mates](one-read-error-unpairs-the-mates.md)
+- [One spare for a hung host split a job with a stream](one-spare-for-a-hung-host-splits-a-stream-job.md)
 - [Folders of the first release displace an upgraded job](one-start-of-the-old-release-displaces-acknowledged-reads.md)
 - [One table in two groups passed for two samples](one-table-in-two-groups-passes-for-two-samples.md)
 - [One task began a stream job of srun afresh, and several tasks a local one](one-task-starts-a-stream-job-of-srun-afresh.md)
@@ -523,7 +525,7 @@ not in this repository, since the tests have taken their place.
 - [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
 - [A rename that NFS had sent twice failed a job for good](resent-rename-fails-a-job-for-good.md)
-- [A simulated job that is restarted waits for a crawling disk for longer than the judge allows](restart-waits-for-a-crawling-disk.md)
+- [A simulated job that is restarted waits for a crawling disk for longer than the judge allows (open)](restart-waits-for-a-crawling-disk.md)
 - [A serving job failed beside a file of the user's, once both holders of a part had been restarted](restarted-holders-of-parts-forget-them.md)
 - [An OUT that was restored wrote over the later manifests of the backups](restored-out-overwrites-the-manifests-of-the-backups.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
@@ -542,7 +544,7 @@ not in this repository, since the tests have taken their place.
 - [A run on kept reads was reported as a fault](reusing-kept-reads-is-reported-as-a-fault.md)
 - [More HiFi reads joined less](rival-pieces-make-more-hifi-reads-join-less.md)
 - [Restarts that came less than 16 s apart failed a job that could advance](rolling-restarts-fail-a-job-that-saves-its-files.md)
-- [A rotten copy and one crash lose an acknowledged batch (open)](rotten-copy-and-one-crash-lose-an-acknowledged-batch.md)
+- [A rotten copy and one crash lose an acknowledged batch (open in part)](rotten-copy-and-one-crash-lose-an-acknowledged-batch.md)
 - [A rough `--genome-size` miscounted subgenomes that are close and heterozygous](rough-size-miscounts-close-heterozygous-subgenomes.md)
 - [A roughly right size drew advice to purge a sound assembly](roughly-right-size-draws-advice-to-purge-a-good-assembly.md)
 - [The rule for tandem arrays ended sound contigs](rule-for-arrays-ends-sound-contigs.md)
@@ -603,6 +605,7 @@ not in this repository, since the tests have taken their place.
 - [The sound partner of a sick node was left out](sound-partner-of-a-sick-node-is-left-out.md)
 - [Spare folders hid acknowledged reads for good, or were not taken](spare-folders-hide-acknowledged-reads-for-good.md)
 - [Spares and one dead host split a job with a stream](spares-and-one-dead-host-split-a-stream-job.md)
+- [Spares split a serving job after a reboot](spares-split-a-serving-job-after-a-reboot.md)
 - [Spares with the names or the disks of cut-off hosts split a job with a stream](spares-with-names-or-disks-split-a-stream-job.md)
 - [`srun --mem` was ignored](srun-by-itself-ignores-mem.md)
 - [Under srun, a success deleted the folder that the job could not read](srun-deletes-the-folder-that-it-could-not-read.md)
@@ -699,6 +702,7 @@ not in this repository, since the tests have taken their place.
 - [A file that lost its permissions cost a sound node its place](unreadable-file-costs-a-sound-node-its-place.md)
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
 - [A copy that nobody has synced counts, if there is no team](unsynced-copy-counts-without-a-team.md)
+- [Two unsynced notes overwrote both manifests](unsynced-notes-overwrite-both-manifests.md)
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [An upgrade without locks deletes a node's new record](upgrade-without-locks-deletes-the-record.md)

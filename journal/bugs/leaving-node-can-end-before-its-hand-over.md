@@ -31,8 +31,19 @@ If none answers, it reads only what no other host has named, so a job that is en
 
 ## A thin link
 
-On a link of 5 to 10 kB/s, `a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats` fails in 4 of 200 seeds at `a13c4aef`. The logs of a later build show two ways.
-The node's questions to the others time out three times in a row, and it ends. Or teams take it back and lose it until the pause limit. No fix was tried.
+On a link of 5 to 10 kB/s, `a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats` failed in 11 of 300 seeds. Teams took the node back and lost it until the pause limit, each time filling
+the link with the same batches. Or its questions to the others took longer than the 2 s for which it waited, and it ended.
+
+**Fix, in part.** Once two teams have lost it without a batch arriving, the node joins no more, and hands over by itself. It gets 10 s for that if it owes a file. It waits 4 s longer for answers after each round that has had none.
+
+| Tried | Seeds of 300 that fail |
+|---|---|
+| Count the teams in which copies were on their way. A file that is read in slices travels over the team's links, and was not counted | 11 |
+| Count its losses instead, and join no later team | 7 |
+| The same with 20 s for the hand-over, which would outlast Slurm's usual notice | 4 |
+| The same with 10 s, and a growing wait for answers. This was kept | 2 of those 7 |
+
+**What stays open.** In seeds 27 and 80, at 5 kB/s, what the teams have sent still fills the link when the node's time is up. It cannot see that from a dead link, on which it has promised to end. `a_leaving_host_on_a_full_link_is_expected_to_end_too_soon` has them.
 
 ## Batches that came after the hand-over
 
@@ -43,6 +54,6 @@ Another then lost over 40 batches in half of its runs, when a team of two left t
 
 **Fix.** Before its last hand-over, a node's store stops taking batches from any team.
 
-**Test.** `hosts_that_have_handed_over_take_no_more_batches`.
+**Test.** `hosts_that_have_handed_over_take_no_more_batches` fails in 15 of 16 seeds without it.
 
 **Cost.** A stream that needs a leaving host for its copies pauses a few seconds sooner.

@@ -35,3 +35,4 @@ Another such tester gave the spares the old host names too, as machines from a t
 
 **What no fix can do.** Two of three hosts fall silent, and two machines with their names and IP addresses then answer. In one history the hosts have rebooted, and the job must resume. In the other those are clones,
 and the hosts run on in a network that is cut off. A clone can have every byte of its original, so nothing that a node can read differs.
+[The script](../../tests/known/hosts/clones-split-a-stream-job.py) is expected to fail.

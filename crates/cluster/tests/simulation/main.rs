@@ -246,6 +246,13 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
     }
 }
 
+/// See journal/bugs/leaving-node-can-end-before-its-hand-over.md.
+#[test]
+fn a_leaving_host_on_a_full_link_is_expected_to_end_too_soon() {
+    let scenario = "a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats";
+    [27, 80].into_iter().for_each(|seed| expect_failure(seed, &Run::Scripted(scenario.to_owned()), "on no live node"));
+}
+
 #[test]
 fn seeds_in_which_a_stop_once_failed_pass() {
     campaign::run_all(vec![9_312_588], &Run::Paired);
@@ -262,7 +269,7 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
 const RACES: &[u64] = &[
-    297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260, 43_044_360,
+    27, 80, 297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260, 43_044_360,
     51_017_370, 61_104_659,
 ];
 

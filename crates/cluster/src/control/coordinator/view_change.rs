@@ -32,9 +32,10 @@ impl Coordinator {
         let (roster, is_needed) = (&self.roster, self.deadline.pause(&self.roster).is_some() || self.owes_file(node));
         let is_still_slow = roster.departures.contains_key(&node) && roster.is_late(node);
         let report = &roster.followers[&node].report;
+        let is_through =
+            report.is_leaving && report.has_handed_over || report.has_withdrawn || has_other_job(roster, node);
         refusal(roster, &self.adoption, node).or_else(|| doubt_under_force(roster, node)).is_none()
-            && !has_other_job(roster, node)
-            && !(report.is_leaving && report.has_handed_over || report.has_withdrawn)
+            && !is_through
             && !self.quarantine.holds(roster.now, node, is_needed)
             && (is_needed || self.is_fit(node, is_member) && !is_still_slow)
     }
