@@ -79,8 +79,9 @@ Of 120 sets of reads in FASTA, at 6 to 40x with up to 5% errors and 30% contamin
 
 No rule on the depths is right for both, so I added two things.
 
-**The format.** Each node looks at its own files as the command starts, and the team takes the surest answer. A flag in the batch would also serve pipes, but would change the digests of saved reads.
-Input with qualities is reads, unless it is long and has one depth in most windows.
+**The format.** It is taken from the names of the files, which the job has saved. A flag in the batch would also serve pipes, but would change the digests of saved reads.
+At first each node opened its own files, and a tester, a model, showed that the threshold then changed once those were archived.
+Input with qualities is reads, unless it is long, and either thin and accurate or of one depth in most windows. That tester had also shown that HiFi reads at 2x lost their true singletons.
 
 **A third answer.** The earlier rule still gives the likelier one, but a matrix uses it only if a second sign agrees. These signs were tried on 500 assemblies and 500 sets of reads in FASTA.
 The earlier rule took 446 and 91 of them for assemblies:

@@ -16,6 +16,8 @@ from stamps import digest
 
 # This file stays beside a sample's result from thresh's refusal until a job succeeds there.
 REFUSED = "refused.txt"
+# Beside the folders of the runs, this file has the panel of the one that began last.
+LATEST = "latest.json"
 
 
 @dataclass
@@ -104,7 +106,11 @@ class Panel:
         return not self.is_done(job) or job.rule in self.forced and not missing(job)
 
     def is_refused(self, job: Job) -> bool:
-        return bool(refusals(job) and self.failure(job))
+        return bool((refusals(job) or self.old_refusal(job)) and self.failure(job))
+
+    def old_refusal(self, job: Job) -> str:
+        """Only until the first run of this version has begun are the logs those of release 4d8eec97."""
+        return "" if Path(self.run).with_name(LATEST).exists() else upgrade.logged_refusal(job.rule, job.folder)
 
     def outcome(self, job: Job) -> Path:
         return Path(self.run, job.rule, job.sample)
@@ -128,7 +134,7 @@ def merged_samples() -> set[str]:
 
 def refusals(job: Job) -> list[Path]:
     """The files which say that thresh has refused a job in this folder."""
-    return [it for it in (job.folder / REFUSED, upgrade.refusal(job.rule, job.folder)) if it and it.is_file()]
+    return [it for it in (job.folder / REFUSED, upgrade.refusal(job.folder)) if it and it.is_file()]
 
 
 def disowning(job: Job) -> str:

@@ -7,12 +7,10 @@ from pathlib import Path
 
 import files
 import stamps
-from panel import Job, Panel, merged_samples, missing, refusals
+from panel import LATEST, REFUSED, Job, Panel, merged_samples, missing, refusals
 from sheet import Sample, read_sheet
 
 FOLDERS = ("assemblies", "tables", "matrix", "report", "plans", "stamps", "logs/plan", "logs/assemble", "logs/count")
-# Beside the folders of the runs, this file has the panel of the one that began last.
-LATEST = "latest.json"
 
 
 class RunError(Exception):
@@ -29,6 +27,8 @@ def begin(panel: Panel, rules: set[str]) -> None:
                 f"{job.folder} was made with other options, and {missing(job)[0]} is gone; give those options, restore the reads, "
                 "or take the sample out of the sheet"
             )
+        if not refusals(job) and (reason := panel.old_refusal(job)):
+            files.write(job.folder / REFUSED, f"{reason}\n")
         if refusals(job) and panel.is_done(job):
             forget_refusal(job)
     Path(panel.run).mkdir(mode=0o700, parents=True)

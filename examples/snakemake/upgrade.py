@@ -42,13 +42,20 @@ def origin(folder: Path, request: dict[str, Any], inputs: list[str], options: li
         return None
 
 
-def refusal(rule: str, folder: Path) -> Path | None:
-    """The file in which that release has noted a refusal, if it has. A run that came to its end has left only the log."""
-    outcome, log = folder / "outcome.txt", Path("logs", rule, f"{folder.name}.log")
-    if outcome.is_file():
-        return None if outcome.read_bytes().startswith(b"succeeded at") else outcome
-    was_tried = folder.is_dir() and Path("stamps", rule, f"{folder.name}.json").is_file() and log.is_file()
-    return log if was_tried and re.search(rb"(?m)^error: ", log.read_bytes()) else None
+def refusal(folder: Path) -> Path | None:
+    """The file in which that release has noted a refusal, if it has."""
+    outcome = folder / "outcome.txt"
+    return outcome if outcome.is_file() and not outcome.read_bytes().startswith(b"succeeded at") else None
+
+
+def logged_refusal(rule: str, folder: Path) -> str:
+    """A run of that release that came to its end has left a refusal only in the log. Other failures were tried three times."""
+    log = Path("logs", rule, f"{folder.name}.log")
+    if not (folder.is_dir() and Path("stamps", rule, f"{folder.name}.json").is_file() and log.is_file()):
+        return ""
+    lines = log.read_text(errors="replace").splitlines()
+    errors = [it for it in lines if it.startswith("error: ")]
+    return errors[-1] if 0 < len(errors) < 3 and errors[-1] == lines[-1] else ""
 
 
 def _stamps(path: Path) -> list[Stamp]:

@@ -6,15 +6,17 @@
 
 **Cause.** The option takes one file, so the scaffolds became reads, and held every wrong k-mer. The guard knew only the very same file.
 
-**Fix.** Any FASTA file of long sequences among the reads must look like long reads, wherever it stands. None of its sequences has a fifth of its first 4 Mb.
-All such files together have over one and a half times the assembly's letters. And either their lengths are as even as those of HiFi reads, or they are a twelfth of all reads.
-The size alone would not do, since one cell of HiFi reads covers wheat only twice.
+**Fix.** The first FASTA file of long sequences that directly follows an assembly must look like long reads. If its lengths are as even as those of HiFi reads, all such files together must have one and a half times the assembly's letters,
+since one cell covers wheat only twice. Any other must have those alone, and a twelfth of all reads.
 
-The first fix parsed the arguments again, and refused a small FASTA file that directly followed the assembly. Another tester, a model, got past it with alternate contigs before primary ones of over twice their length.
+| Earlier fix | How independent testers, all models, broke it |
+|---|---|
+| Refuse the next file if it has under twice the letters | Alternate contigs before far longer primary ones passed, and thin lanes of short reads were refused |
+| Judge all long files together, wherever they stand | Real long reads lifted a second assembly over the line. One ultra-long read, or a last file of four reads, was refused |
 
-**Test.** `an_assembly_among_the_reads_is_refused_wherever_it_stands_and_long_reads_are_not`, and `what_is_no_assembly_is_refused_by_name`.
+**Test.** `an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_are_not`, and `what_is_no_assembly_is_refused_by_name`.
 
-**Cost.** Very few long reads in FASTA must be left out, or come through a pipe, which is not looked at.
+**Cost.** Few Nanopore reads in FASTA must be named elsewhere in the command. An assembly that is named elsewhere counts as reads, as it did in `4d8eec97`.
 
 **What is left.** A larger assembly that was cut into even pieces passes for reads. It is the very file that 1x of accurate long reads can be, and those are a sound input.
 [The script](../../tests/known/genomes/assembly-in-even-pieces-passes-for-long-reads.py) is expected to fail.

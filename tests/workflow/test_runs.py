@@ -104,10 +104,12 @@ class Runs(unittest.TestCase):
 
     def test_a_finished_run_of_release_4d8eec97_has_left_its_refusals_only_in_the_logs(self):
         box = self.panel("a", "b")
-        box.shell("mkdir -p assemblies/b {logs,stamps}/assemble; echo {} | tee stamps/assemble/{a,b}.json > /dev/null")
-        box.shell("echo 'error: the mates are cut' | tee logs/assemble/{a,b}.log > /dev/null")
+        box.shell("mkdir -p assemblies/{a,b} {logs,stamps}/assemble; echo {} | tee stamps/assemble/{a,b}.json > /dev/null")
+        box.shell("cd logs/assemble; echo 'error: the mates are cut' > b.log; yes 'error: the disk is full' | head -3 > a.log")
+        box.hook("assemblies-b.before", "exit 143")
+        self.expect("-- matrix", 1, "assemblies/b tables/a tables/b")
         box.hook("assemblies-b.before", "echo error: again >&2; exit 1")
-        self.expect("-- matrix", 1, "assemblies/b tables/a tables/b matrix")
+        self.expect("-- matrix", 1, "assemblies/b matrix")
         self.assertEqual(box.columns(), ["a"])
         self.expect("-- matrix", 0, "assemblies/b matrix")
         self.expect("genome_size=5k -- matrix", 0, "")

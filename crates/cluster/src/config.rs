@@ -190,8 +190,6 @@ pub struct Config {
     pub inputs: Vec<Declared>,
     /// Warnings about those inputs. Only those of the node that publishes get into the report.
     pub input_warnings: Vec<Warning>,
-    /// What their files are, if the job makes a table.
-    pub input_format: thresh_panel::InputFormat,
     /// The streams among those inputs for which this command may mean other reads than an earlier run has saved. The
     /// job is not resumed if one of them is closed.
     pub unconfirmed_streams: Vec<String>,

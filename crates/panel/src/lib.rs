@@ -35,7 +35,7 @@ use thresh_exchange::Team;
 use thresh_graph::Text;
 use thresh_pool::{Priority, SpillCell};
 
-pub use crate::count::{Counted, InputFormat, count};
+pub use crate::count::{Counted, count};
 pub use crate::description::{Contents, Description, Sample};
 pub use crate::dump::{dump, dump_sequences};
 pub use crate::merge::merge;

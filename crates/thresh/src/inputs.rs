@@ -6,9 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Pairing, SourceKind, Task};
+use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Pairing, SourceKind};
 
-use thresh_panel::InputFormat;
 use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
 use thresh_rules::warning::{Code, Warning};
 
@@ -263,19 +262,6 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
     let warnings = crate::lanes::overlooked_mates(singles.iter().map(|lane| lane.first().as_path()));
     warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     warnings.into_iter().map(|it| Code::UnpairedReads.saying(it)).collect()
-}
-
-/// Tells `count` whether the files have qualities, as no assembly has.
-pub fn format_of(job: &Job, inputs: &[Declared]) -> InputFormat {
-    let is_counted = |it: &&Declared| matches!((&job.task, &it.kind), (Task::Count { .. }, SourceKind::File(_)));
-    let format = |input: &Declared| {
-        let _look = Look::at_input(input.name.as_ref());
-        let is_fasta = Input::open(&input.name).ok()?.ensure_fasta().is_ok();
-        Some(if is_fasta { InputFormat::Fasta } else { InputFormat::WithQualities })
-    };
-    let mut formats = inputs.iter().filter(is_counted).filter_map(format).peekable();
-    let first = formats.peek().copied();
-    formats.find(|&it| it == InputFormat::WithQualities).or(first).unwrap_or_default()
 }
 
 /// Refuses an assembly to evaluate that is plainly unusable, before any reads are read. Under `--peers` it may be on

@@ -68,7 +68,6 @@ pub fn configure(
         gone,
         location: Location { host: host(job), rack: cluster.rack.clone() },
         request: output::request(job)?,
-        input_format: crate::inputs::format_of(job, &inputs),
         inputs,
         input_warnings,
         unconfirmed_streams: if are_streams_confirmed { Vec::new() } else { cluster.stream.clone() },

@@ -17,7 +17,7 @@ pub(super) fn count(
     tables: &Tables,
     max_count: u32,
 ) -> Result<()> {
-    let table = thresh_panel::count(stages, tables, max_count, publisher.out.config.input_format)?;
+    let table = thresh_panel::count(stages, tables, max_count)?;
     publisher.publish_table(reads, &table.map_err(|reason| publisher.fail_without_result(reads.summary.reads, reason))?)
 }
 

@@ -295,7 +295,6 @@ impl Workload {
             published: None,
             request: Default::default(),
             input_warnings: Vec::new(),
-            input_format: Default::default(),
             unconfirmed_streams: Vec::new(),
             has_lost_record: false,
             means_saved_streams: !self.doubts_saved_streams,

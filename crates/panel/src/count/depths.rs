@@ -71,9 +71,18 @@ impl Depths {
         (1..=GREATEST_PLOIDY).any(|depth| 2 * self.at(depth..=depth) > self.0.len())
     }
 
-    /// Whether some are as shallow as the genes of an assembly.
+    /// Whether most are shallow, and those that overlap others have few singletons.
+    pub fn are_thin_and_accurate(&self) -> bool {
+        let overlapping = self.0.iter().filter(|it| POLYPLOID.contains(&it.own.greatest));
+        let [present, kmers] = overlapping.fold([0, 0], |sums, it| [sums[0] + it.own.present, sums[1] + it.kmers]);
+        3 * self.at(1..=GREATEST_PLOIDY) > 2 * self.0.len() && 4 * present >= 3 * kmers
+    }
+
+    /// Whether some are as shallow as the genes of an assembly, and have a repeat in their sequence, as no thin contaminant has.
     pub fn have_genes(&self) -> bool {
-        self.are_some(self.at(1..=MOST_SUBGENOMES))
+        let is_gene =
+            |it: &&CountedWindow| it.own.greatest <= MOST_SUBGENOMES && it.companion.greatest > GREATEST_PLOIDY;
+        self.are_some(self.0.iter().filter(is_gene).count())
     }
 
     /// Chance does not give one depth to a third of the windows that are about as deep or less so.

@@ -14,7 +14,6 @@ use thresh_dna::{Spectrum, with_width};
 use thresh_exchange::Result;
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules, SpectrumPeak};
 
-pub use self::singletons::InputFormat;
 use self::singletons::Singletons;
 use self::sort::{Solids, sort};
 use crate::description::{Contents, Description, FORMAT};
@@ -40,16 +39,11 @@ pub struct Counted {
 }
 
 /// Makes the table of the reads, with the k and the threshold of the options. The whole team must call this.
-pub fn count(
-    context: &Context,
-    tables: &Tables,
-    max_count: u32,
-    format: InputFormat,
-) -> Result<Result<Counted, Refusal>> {
+pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Result<Counted, Refusal>> {
     let (team, k) = (context.team, context.options.ks[0]);
     context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
     let (spectrum, lists) = thresh_assembly::count_for_saving(context, tables, k)?;
-    let singletons = Singletons::of(context, &lists, k, format)?;
+    let singletons = Singletons::of(context, &lists, k)?;
     let are_singletons_true = singletons.are_true && singletons.is_sure;
     let times = if are_singletons_true { 1 } else { copies::times_given(context, &spectrum, k)? };
     let (once, with_copies) = (copies::given_once(&spectrum, times), |least: u64| times * (least - 1) + 1);

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use thresh_assembly::{Context, KmerList};
 use thresh_exchange::Result;
 use thresh_reads::Summary;
@@ -17,16 +16,27 @@ const LONGEST_SHORT_READ: u64 = 301;
 /// Long reads have a greater mean length, as no mates have.
 const LEAST_LONG_READ: u64 = 1000;
 
-/// What a node's files show of the input. A saved batch does not say so. The greatest holds for all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum InputFormat {
-    /// It names only pipes, streams or files that are gone.
-    #[default]
+/// What the names of the files show of the input. A saved batch does not say so, and the files may be gone. The greatest holds for all.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Format {
+    /// That of a pipe or a stream, too.
     Unknown,
-    /// Its files may have contigs or reads.
+    /// It may have contigs or reads.
     Fasta,
-    /// Some file is FASTQ, BAM or CRAM.
+    /// FASTQ, BAM or CRAM.
     WithQualities,
+}
+
+impl Format {
+    fn of(path: &str) -> Self {
+        let name = path.rsplit('/').next().unwrap_or(path).to_ascii_lowercase();
+        let known = |extension| match extension {
+            "fa" | "fasta" | "fna" | "fas" => Some(Self::Fasta),
+            "fq" | "fastq" | "bam" | "cram" => Some(Self::WithQualities),
+            _ => None,
+        };
+        name.rsplit('.').find_map(known).unwrap_or(Self::Unknown)
+    }
 }
 
 /// The likelier of the two answers.
@@ -41,11 +51,12 @@ impl Singletons {
     const TRUE: Self = Self { are_true: true, is_sure: true };
     const ERRORS: Self = Self { are_true: false, is_sure: true };
 
-    /// The whole team must call this, each node with its own k-mers and format.
-    pub fn of(context: &Context, lists: &[Arc<KmerList>], k: usize, format: InputFormat) -> Result<Self> {
-        let (summary, format) = (context.reads.summary, context.team.all_reduce(format, Ord::max)?);
+    /// The whole team must call this, each node with its own k-mers.
+    pub fn of(context: &Context, lists: &[Arc<KmerList>], k: usize) -> Result<Self> {
+        let (summary, files) = (context.reads.summary, context.reads.lanes.iter().flat_map(|lane| &lane.files));
+        let format = files.map(|path| Format::of(path)).fold(Format::Unknown, Ord::max);
         let (is_short, are_kept) = (is_short(summary), context.options.min_count == Some(1));
-        if is_short && !(are_kept && format == InputFormat::Fasta) {
+        if is_short && !(are_kept && format == Format::Fasta) {
             return Ok(Self::ERRORS);
         }
         let survey = Survey::of(context, k)?;
@@ -58,11 +69,9 @@ impl Singletons {
         }
         let depths = Depths(survey.count(context.team, lists, k, 2, Window::ends)?);
         let are_true = depths.are_likelier_of_an_assembly();
-        Ok(if format == InputFormat::WithQualities || survey.fading_bases > 0 {
-            Self {
-                are_true: summary.bases > LEAST_LONG_READ * summary.reads && depths.are_mostly_equal(),
-                is_sure: true,
-            }
+        Ok(if format == Format::WithQualities || survey.fading_bases > 0 {
+            let are_few_or_contigs = depths.are_mostly_equal() || are_true && depths.are_thin_and_accurate();
+            Self { are_true: summary.bases > LEAST_LONG_READ * summary.reads && are_few_or_contigs, is_sure: true }
         } else if is_short {
             Self { are_true: false, is_sure: !depths.show_an_assembly() }
         } else if depths.show_an_assembly() || 2 * survey.contig_bases > summary.bases && depths.have_genes() {

@@ -366,7 +366,7 @@ fn what_is_no_assembly_is_refused_by_name() {
 }
 
 #[test]
-fn an_assembly_among_the_reads_is_refused_wherever_it_stands_and_long_reads_are_not() {
+fn an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_are_not() {
     let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(51));
     let pairs = sandbox.simulate("--profile haploid --genome-size 300k --coverage 30 --seed 51").join(" ");
     let mut write = |name: &str, lengths: Vec<usize>| {
@@ -378,16 +378,22 @@ fn an_assembly_among_the_reads_is_refused_wherever_it_stands_and_long_reads_are_
     write("pieces.fa", Vec::from_iter((1..100).map(|it| it * it)));
     write("hifi.fa", Vec::from_iter((0..40).map(|it| 11_000 + 200 * it)));
     write("nanopore.fa", Vec::from_iter((1..170).map(|it| it * it)));
-    for file in ["primary.fa", "pieces.fa"] {
-        for args in
-            [format!("--assembly alternate.fa {file} {pairs}"), format!("{pairs} {file} --assembly=alternate.fa")]
-        {
-            let complaint = sandbox.fail(&format!("evaluate -t 2 -o out {args}"));
-            assert!(complaint.contains(&format!("{file} seems to be another assembly")), "{complaint}");
-        }
+    write("scaffolds.fa", Vec::from_iter((1..100).map(|it| it * it + 1)));
+    write("ultra.fa", [vec![900_000], Vec::from_iter((1..120).map(|it| it * it))].concat());
+    write("last.fa", vec![15_000; 3]);
+    write("short.fa", vec![150; 40]);
+    for (files, stray) in [
+        (format!("alternate.fa primary.fa {pairs}"), "primary.fa"),
+        (format!("alternate.fa short.fa pieces.fa {pairs}"), "pieces.fa"),
+        (format!("primary.fa pieces.fa scaffolds.fa {pairs}"), "pieces.fa"),
+        ("primary.fa pieces.fa hifi.fa".to_owned(), "pieces.fa"),
+        ("alternate.fa pieces.fa -".to_owned(), "pieces.fa"),
+    ] {
+        let complaint = sandbox.fail(&format!("evaluate -t 2 -o out --assembly {files}"));
+        assert!(complaint.contains(&format!("{stray} seems to be another assembly")), "{complaint}");
     }
-    for file in ["hifi.fa", "nanopore.fa"] {
-        sandbox.run(&format!("evaluate -t 2 --force -o out --assembly alternate.fa {file} {pairs}"));
+    for files in ["hifi.fa last.fa", "nanopore.fa", "ultra.fa", "short.fa"] {
+        sandbox.run(&format!("evaluate -t 2 --force -o out --assembly alternate.fa {files} {pairs}"));
     }
 }
 

@@ -28,6 +28,11 @@ fn contigs(mut genome: &str, mut length: impl FnMut() -> usize) -> String {
     fasta
 }
 
+fn as_fastq(fasta: &str) -> String {
+    let record = |letters: &str| format!("@r\n{letters}\n+\n{}\n", "I".repeat(letters.len()));
+    fasta.lines().skip(1).step_by(2).map(record).collect()
+}
+
 /// Gives the threshold, and whether there was a warning.
 fn count(fasta: &str, options: &str) -> (u64, bool) {
     let sandbox = Sandbox::new();
@@ -184,8 +189,7 @@ fn reads_with_qualities_are_never_in_doubt() {
         [contaminated, reads(rng, &genome, 2000, 3, 20), reads(rng, &foreign, 150, 1, 300), contigs(&foreign, || 350)]
     {
         let sandbox = Sandbox::new();
-        let record = |letters: &str| format!("@r\n{letters}\n+\n{}\n", "I".repeat(letters.len()));
-        sandbox.write("input.fq", String::from_iter(fasta.lines().skip(1).step_by(2).map(record)));
+        sandbox.write("input.fq", as_fastq(&fasta));
         sandbox.write("sheet", "a,table");
         sandbox.run("count --nodes 2 -t 2 -k 21 --min-count 1 -o table input.fq");
         sandbox.run("matrix -t 2 --samples sheet -o matrix");
@@ -195,12 +199,38 @@ fn reads_with_qualities_are_never_in_doubt() {
 
 #[test]
 fn a_polyploid_of_nearly_only_repeats_is_an_assembly() {
+    for (seed, ploidy, divergence, repeats) in [(518, 4, 0.06, 0.9), (565, 3, 0.1, 0.92)] {
+        let (sandbox, age) = (Sandbox::new(), if ploidy == 4 { 0.1 } else { 0.05 });
+        sandbox.run(&format!(
+            "simulate -t 1 -o made --coverage 0.01 --genome-size 2M --seed {seed} --ploidy {ploidy} --divergence {divergence} \
+             --transposons {repeats} --families-per-mb 5 --transposon-age {age}"
+        ));
+        let genome = String::from_iter(sandbox.read("made/genome.fa").lines().filter(|it| !it.starts_with('>')));
+        assert_eq!(count(&contigs(&genome, || 50_000), "--min-count 1"), (1, false), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_contaminant_makes_no_assembly_of_very_long_reads() {
     let rng = &mut Rng::with_seed(16);
-    let family = random_letters(rng, 9000);
-    let ancestor = String::from_iter((0..40).map(|_| random_letters(rng, 700) + &mutated(rng, &family, 100)));
-    for (one_in, length) in [(12, 50_000), (100, 5000)] {
-        let genome = String::from_iter((0..3).map(|_| mutated(rng, &ancestor, one_in)));
-        assert_eq!(count(&contigs(&genome, || length), "--min-count 1"), (1, false), "in contigs of {length}");
+    let [genome, foreign] = [150_000, 120_000].map(|bases| random_letters(rng, bases));
+    let fasta = reads(rng, &genome.repeat(2), 40_000, 15, 100) + &contigs(&foreign, || 40_000);
+    assert!(matches!(count(&fasta, "--min-count 1"), (3.., false)));
+}
+
+#[test]
+fn thin_long_reads_keep_their_singletons_if_they_are_accurate_and_whether_or_not_their_file_is_gone() {
+    let rng = &mut Rng::with_seed(18);
+    let genome = random_letters(rng, 400_000);
+    for (length, depth, one_error_in, threshold) in [(5000, 2, 500, 1), (2000, 3, 20, 2), (500, 2, 500, 2)] {
+        let sandbox = Sandbox::new();
+        sandbox.write("input.fq", as_fastq(&reads(rng, &genome, length, depth, one_error_in)));
+        for is_gone in [false, true] {
+            sandbox.run("count -t 2 --min-count 1 --keep-state --force --job-name a -o table input.fq");
+            let run = sandbox.json("table/run.json");
+            assert!(run["auto_min_count"] == threshold && run["is_in_doubt"].is_null(), "{length}, {is_gone}");
+            _ = std::fs::remove_file(sandbox.path("input.fq"));
+        }
     }
 }
 

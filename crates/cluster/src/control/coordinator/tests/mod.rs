@@ -70,7 +70,6 @@ fn config() -> Config {
         streams_of_results: Default::default(),
         resumed: None,
         input_warnings: Vec::new(),
-        input_format: Default::default(),
         threads: 1,
         memory: 0,
         send_budget: 0,
