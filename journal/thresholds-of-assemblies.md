@@ -99,9 +99,9 @@ Very repetitive assemblies needed [three more signs](bugs/polyploid-assembly-in-
 
 | On fresh seeds | Wrong before | Wrong | Refused |
 |---|---|---|---|
-| 150 assemblies, in contigs of 250 bases to 40 kb | 15 | 5 | 18 |
+| 150 assemblies, in contigs of 250 bases to 40 kb | 15 | 5 | 19 |
 | 60 with 70 to 92% repeats, in contigs of 1 to 150 kb | 6 | 0 | 4 |
 | 150 sets of reads in FASTA, at 3 to 40x with up to 5% errors and 30% contaminants | 42 | 21 | 55 |
-| The same in FASTQ, with equal qualities | 42 | 1 | 0 |
+| The same in FASTQ, with equal qualities | 42 | 2 | 0 |
 
-Only one of the refused sets of reads was uncontaminated and had a k-mer depth of over 4.
+Only one of the refused sets of reads was uncontaminated and had a k-mer depth of over 4. The two in FASTQ that got the threshold 1 were accurate reads at 3x, whose singletons are often true.

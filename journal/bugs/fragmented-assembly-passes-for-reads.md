@@ -10,7 +10,7 @@
 
 **Test.** `no_contig_need_be_long_for_an_assembly_to_keep_its_k_mers`, and `a_matrix_asks_for_the_threshold_of_what_may_be_contigs_or_reads`.
 
-**Cost.** FASTA that may be either [is refused by a matrix](../thresholds-of-assemblies.md#doubt) without `--min-count`. Of 150 fresh assemblies that was 18, of which 14 had contigs of under 1 kb.
+**Cost.** FASTA that may be either [is refused by a matrix](../thresholds-of-assemblies.md#doubt) without `--min-count`. Of 150 fresh assemblies that was 19, most with contigs of under 1 kb.
 
 **What is left.** 5 of those 150 still pass for reads. All are in equal pieces of 250 bases, with 80% repeats or more, and look just like deep short reads with a contaminant.
 [A script](../../tests/known/panels/repetitive-assembly-in-short-pieces-passes-for-reads.sh) is expected to fail.

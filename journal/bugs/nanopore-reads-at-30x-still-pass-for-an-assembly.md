@@ -15,6 +15,6 @@
 **Later.** The format now counts, and [a matrix refuses what is in doubt](../thresholds-of-assemblies.md#doubt). `a_matrix_asks_for_the_threshold_of_what_may_be_contigs_or_reads` and `reads_with_qualities_are_never_in_doubt` test that.
 An independent tester, a model, had also shown that thin mates of 350 bases kept their errors.
 
-**What is left.** Of 150 fresh sets of thin, noisy or contaminated reads, 21 still pass for an assembly as FASTA, and at most one as FASTQ. Most have a k-mer depth of under 3, and the others repeats and a contaminant.
+**What is left.** Of 150 fresh sets of thin, noisy or contaminated reads, 21 still pass for an assembly as FASTA, and 2 as FASTQ. Most have a k-mer depth of under 3, and the others repeats and a contaminant.
 Stricter rules refused as many assemblies as they caught sets of reads.
 [A script](../../tests/known/panels/thin-noisy-reads-pass-for-an-assembly.sh) is expected to fail.
