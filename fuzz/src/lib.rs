@@ -118,6 +118,7 @@ pub fn configure(folder: &Path) -> Config {
     Config {
         spec: JobSpec {
             most_copies: 2,
+            allows_overlaps: false,
             task: thresh_cluster::Task::Assemble,
             job_name: None,
             run_id: None,
@@ -142,6 +143,9 @@ pub fn configure(folder: &Path) -> Config {
         node: 0,
         first_out: None,
         late_address: None,
+        ip: None,
+        pipe_checksums: Default::default(),
+        streams_of_results: Default::default(),
         incarnation: 1,
         is_first_process: true,
         lacks_folder: false,
