@@ -6,12 +6,14 @@
 
 **Cause.** [Thin sequence](matrix-loses-every-gene-of-a-thinly-read-plant.md) counted once it had a sixth of the solid k-mers. At 60x, 3% of the reads are nearly two genomes.
 
-**Fix.** It must also have a twelfth of the reads, or twice the solid k-mers with its singletons. A real nucleus has hundreds of times those of its plastid.
+**Fix.** It must also have a 25th of the reads, or twice the solid k-mers with its singletons. A real nucleus has hundreds of times those of its plastid.
+The line was first at a twelfth, and another tester, a model, showed that a plant with 92% young repeats then lost its genes at 3x, with no warning.
+That genes adjoin repeats in some reads is no way out: islands of 20 kb give about one such window among the 1,000.
 
 **Test.** `a_trace_of_a_contaminant_leaves_the_threshold_of_deep_reads_as_it_is`. The tester's script holds at 40, 60 and 100x, with 1% and 3%.
-Two cases of `a_deep_plastid_does_not_set_the_threshold_of_a_thin_nucleus` were samples with 1% and 5% of thin reads, and so demanded this very bug. They now lie beyond each of the two lines.
+`the_genes_of_a_thinly_read_plant_of_young_repeats_are_no_trace` has the other side. One case of `a_deep_plastid_does_not_set_the_threshold_of_a_thin_nucleus` was a sample with 1% of thin reads, and so demanded this very bug. Its nucleus is now twice as large.
 
-**Cost.** Up to 4 of 50 thinly read genomes of 2 Mb lose their genes again. Those were only 200 kb, beside a plastid of 135 kb.
+**Cost.** A contaminant of over 4% still gives the threshold 2, with its warning. Thin genes with under 4% of the reads are lost without one, unless they have twice the solid k-mers.
 
-**What is left.** 60 kb at 1x beside 30 kb at 40x may be a nucleus and its plastid, or a contaminant and the genome. The same reads need two thresholds.
+**What is left.** 200 kb at 1.5x beside 135 kb at 100x may be a nucleus and its plastid, or a contaminant and the genome. The same reads need two thresholds.
 [A script](../../tests/known/panels/small-thin-nucleus-passes-for-a-contaminant.sh) is expected to fail.

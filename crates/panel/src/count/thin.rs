@@ -15,8 +15,8 @@ use super::windows::{CountedWindow, ONE_KMER, Survey, Window};
 
 /// A threshold keeps at least so many k-mers for each one of thin sequence that it leaves out.
 const SOLID_PER_THIN: u64 = 6;
-/// A trace of a contaminant has under one read in so many.
-const READS_PER_TRACE: u128 = 12;
+/// A trace of a contaminant has under one read in so many. The genes of the most repetitive plant have more.
+const READS_PER_TRACE: u128 = 25;
 /// With its singletons, it also has under so many times the solid k-mers, whereas a nucleus dwarfs its plastid.
 const TRACE_PER_SOLID: u64 = 2;
 

@@ -90,6 +90,18 @@ fn the_repeats_of_a_thinly_read_genome_do_not_set_its_threshold() {
 }
 
 #[test]
+fn the_genes_of_a_thinly_read_plant_of_young_repeats_are_no_trace() {
+    let rng = &mut Rng::with_seed(19);
+    let families = [(); 16].map(|()| random_letters(rng, 4000));
+    let mut genome = String::new();
+    for _ in 0..25 {
+        genome += &random_letters(rng, 5000);
+        families.iter().for_each(|family| genome += &mutated(rng, family, 2000));
+    }
+    assert_eq!(count(&reads(rng, &genome, 150, 3, 500), ""), (2, true));
+}
+
+#[test]
 fn the_errors_of_reads_that_are_given_twice_are_not_present() {
     let rng = &mut Rng::with_seed(5);
     let genome = random_letters(rng, 50_000);
@@ -238,7 +250,7 @@ fn thin_long_reads_keep_their_singletons_if_they_are_accurate_and_whether_or_not
 fn a_trace_of_a_contaminant_leaves_the_threshold_of_deep_reads_as_it_is() {
     let rng = &mut Rng::with_seed(17);
     let genome = random_letters(rng, 60_000);
-    for (depth, foreign, foreign_depth) in [(60, 54_000, 2), (40, 120_000, 1), (100, 45_000, 4)] {
+    for (depth, foreign, foreign_depth) in [(60, 54_000, 2), (40, 60_000, 1), (100, 45_000, 4)] {
         let foreign = random_letters(rng, foreign);
         let fasta = reads(rng, &genome, 150, depth, 300) + &reads(rng, &foreign, 150, foreign_depth, 300);
         assert!(matches!(count(&fasta, ""), (5.., false)), "at {depth}x");
@@ -258,7 +270,7 @@ fn thin_noisy_reads_without_qualities_are_no_assembly() {
 #[test]
 fn a_deep_plastid_does_not_set_the_threshold_of_a_thin_nucleus() {
     let rng = &mut Rng::with_seed(13);
-    for (nucleus, depth) in [(200_000, 40), (100_000, 25), (200_000, 300)] {
+    for (nucleus, depth) in [(200_000, 40), (60_000, 40), (100_000, 25), (200_000, 300)] {
         let [nucleus, plastid] = [nucleus, 30_000].map(|bases| random_letters(rng, bases));
         let fasta = reads(rng, &nucleus, 150, 1, 500) + &reads(rng, &plastid, 150, depth, 500);
         assert_eq!(count(&fasta, ""), (2, true), "at {depth}x");
