@@ -39,8 +39,9 @@
 But alleles part from each other, and such a variant from a far deeper branch. A third of their ends must now lie at forks of one copy. The share is 0.06 to 0.15 in these samples, and at least 0.75 in all heterozygous ones among 150, also of real reads.
 `the_variants_of_repeats_in_a_patchy_library_are_not_taken_for_alleles` fails without that.
 
-**A fifth cause.** The bubbles of PCR's errors were then no longer merged away, and the test of the second cause found 181 wrong 31-mers, where it allows 150. In a pile, the two overlapping mates of one fragment made a fork beside any number of true reads. Three reads now outvote two.
-`two_reads_make_a_fork_beside_two_others_but_not_beside_three` asks the rule itself.
+**A fifth cause.** The bubbles of PCR's errors were then no longer merged away, and the test of the second cause found 181 wrong 31-mers, where it allows 150. In a pile, the two overlapping mates of one fragment made a fork beside any number of true reads. Three reads now outvote two, in the samples that have the threshold of 3.
+At first they did so in all, which took a hexaploid with strong GC bias from 6.5 cuts a Mb to 7.6, since two reads there are often a subgenome's.
+`two_reads_make_no_fork_beside_three_if_errors_come_twice` asks the rule itself.
 
 | Six patchy samples of 3 Mb | Covered | Exact auNG | Cuts a Mb | False joins |
 |---|---|---|---|---|
@@ -62,3 +63,5 @@ An error of PCR in two overlapping mates and their duplicates has a count of 4, 
 | That in the last round too | 2.2 |
 | That, and no variant of a repeat is spared; it covers 0.2 points less | 2.2 |
 | Bridges of up to 128 k-mers, as `4f0f696` had | 2.9 |
+
+The first of those would need a round to know that it fills gaps in a mostly unique genome, and mends only a third of the difference. Two further samples have 1.7 and 1.7 cuts a Mb, for 3.0 and 1.4 with `4f0f696`. [The script](../../tests/known/genomes/even-pcr-library-gets-wrong-bases.py) is expected to fail.

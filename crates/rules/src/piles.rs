@@ -135,6 +135,8 @@ pub struct Piling {
     times: u64,
     /// The greatest level of a thin mark.
     most_level: u8,
+    /// Whether most k-mers that were read twice are errors, as those of PCR are in the overlapping mates of one fragment.
+    pub(crate) errors_come_twice: bool,
 }
 
 impl Piling {
@@ -143,7 +145,7 @@ impl Piling {
         let thin = |most: u64| Totals::of(spectrum, LEAST_TRUSTED_COUNT..=most).occurrences;
         let are_few = |&most: &u64| OCCURRENCES_PER_THIN * thin(most) <= spectrum.occurrences().into();
         let most = (LEAST_TRUSTED_COUNT..=MOST_THIN_COUNT).rev().find(are_few).unwrap_or(LEAST_TRUSTED_COUNT);
-        Self { times, most_level: most as u8 }
+        Self { times, most_level: most as u8, errors_come_twice: false }
     }
 
     /// The count of a mark in four bits. It is exact for one that may be thin, and beyond that each doubling adds one.
@@ -167,7 +169,7 @@ impl Piling {
     /// since the duplicates of PCR share its errors.
     ///
     /// The first arm and then the second are extended by each base on which two reads agree. A read that is outvoted for the
-    /// second time stops voting. Two reads are outvoted by three, since they may be the overlapping mates of one fragment. Where several
+    /// second time stops voting. Where errors come twice, two reads are outvoted by three. Where several
     /// bases are not outvoted, all go on, each with only the reads that have it.
     pub fn spell(self, pile: &mut Vec<PiledRead>, mut visit: impl FnMut([Arm; 2])) {
         let is_one_sided = pile.iter().all(|it| it.is_forward == pile[0].is_forward);
@@ -183,7 +185,8 @@ impl Piling {
         let place = |it: &PiledRead| (it.arms.map(|arm| arm.len), it.is_forward);
         pile.sort_by_key(place);
         pile.dedup_by_key(|it| place(it));
-        let voters = Voters { reads: (1 << pile.len()) - 1, outvoted: 0 };
+        let voters =
+            Voters { reads: (1 << pile.len()) - 1, outvoted: 0, sure_votes: 2 + u32::from(self.errors_come_twice) };
         voters.extend(pile, 0, Arm::default(), &mut |first, voters| {
             voters.extend(pile, 1, Arm::default(), &mut |second, _| visit([first, second]))
         });
@@ -201,6 +204,8 @@ struct Voters {
     reads: u64,
     /// Those that have had another base than the one that was taken.
     outvoted: u64,
+    /// A base with so many votes is taken, however many another has.
+    sure_votes: u32,
 }
 
 impl Voters {
@@ -217,7 +222,7 @@ impl Voters {
         arm.extend_from(longest, at);
         let mut votes = [0_u64; 4];
         arms().filter(|it| at < it.1.len).for_each(|(read, it)| votes[usize::from(it.base(at))] |= 1 << read);
-        let least = votes.iter().map(|reads| reads.count_ones()).fold(2, u32::max).min(3);
+        let least = votes.iter().map(|reads| reads.count_ones()).fold(2, u32::max).min(self.sure_votes);
         let taken = (0..).zip(votes).filter(|(_, reads)| reads.count_ones() >= least);
         let forks = taken.clone().count();
         if forks == 0 {
@@ -228,7 +233,7 @@ impl Voters {
             let against = votes.iter().sum::<u64>() - reads;
             let reads = if forks > 1 { reads } else { self.reads & !(against & self.outvoted) };
             arm.set(at, base);
-            Self { reads, outvoted: self.outvoted | against }.extend(pile, side, arm, visit);
+            Self { reads, outvoted: self.outvoted | against, ..self }.extend(pile, side, arm, visit);
         }
     }
 }
@@ -245,7 +250,7 @@ mod tests {
         };
         let spelt = |lengths| {
             let mut bases = 0;
-            Piling { times: 1, most_level: 8 }
+            Piling { times: 1, most_level: 8, errors_come_twice: false }
                 .spell(&mut vec![read([70, 81], 0), read(lengths, 1)], |arms| bases += arms[0].len);
             bases
         };
@@ -253,16 +258,17 @@ mod tests {
     }
 
     #[test]
-    fn two_reads_make_a_fork_beside_two_others_but_not_beside_three() {
-        let sequences = |reads: usize| {
+    fn two_reads_make_no_fork_beside_three_if_errors_come_twice() {
+        let sequences = |(reads, errors_come_twice): (usize, bool)| {
             let read = |at: usize| {
                 let arms = [0, 1].map(|side| Arm { words: [side, u64::from(at < 2) * side, 0, 0], len: 60 + at });
                 PiledRead::new(arms, [reads as u8; 2], 4)
             };
             let mut sequences = 0;
-            Piling { times: 1, most_level: 8 }.spell(&mut Vec::from_iter((0..reads).map(read)), |_| sequences += 1);
+            Piling { times: 1, most_level: 8, errors_come_twice }
+                .spell(&mut Vec::from_iter((0..reads).map(read)), |_| sequences += 1);
             sequences
         };
-        assert_eq!([4, 5].map(sequences), [2, 1]);
+        assert_eq!([(4, true), (5, true), (5, false)].map(sequences), [2, 1, 2]);
     }
 }

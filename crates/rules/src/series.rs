@@ -143,24 +143,26 @@ impl Choice<'_> {
         if !is_wanted || is_thin(round.copy_tenths) {
             return round;
         }
-        let piling = Piling::new(&self.facts.spectrum(MARK_LENGTH), self.facts.times_given());
-        RoundSpec { piling: Some(piling), ..self.with_gaps_filled(round) }
+        let (round, mut piling) =
+            (self.with_gaps_filled(round), Piling::new(&self.facts.spectrum(MARK_LENGTH), self.facts.times_given()));
+        piling.errors_come_twice = self.errors_come_twice(round);
+        RoundSpec { piling: Some(piling), ..round }
     }
 
-    /// A round into which the thin stretches are carried does without the k-mers that were read twice, if most of those are errors,
-    /// as among the duplicates of PCR. At a dip in the coverage, a unitig would run on into one. Errors that reach higher counts too
-    /// are those of a deep molecule, which cleaning removes better if it sees them whole.
+    /// A round into which the thin stretches are carried does without the k-mers that were read twice, if most of those are errors.
+    /// At a dip in the coverage, a unitig would run on into one.
     fn with_gaps_filled(&self, round: RoundSpec) -> RoundSpec {
+        if self.errors_come_twice(round) { RoundSpec { min_count: self.min_count(3), ..round } } else { round }
+    }
+
+    /// Whether most k-mers that were read twice are errors, as among the duplicates of PCR. Errors that reach higher counts too
+    /// are those of a deep molecule, which cleaning removes better if it sees them whole.
+    fn errors_come_twice(&self, round: RoundSpec) -> bool {
         let spectrum = self.facts.spectrum(round.k);
         let [twice, thrice, four_times] = [2, 3, 4].map(|count| spectrum.at(count));
-        let are_errors = twice > 2 * thrice && 2 * thrice < 3 * four_times;
         // Many alleles are that rare by chance, and are too short to be carried.
         let is_inbred = || self.guess.is_some_and(|it| it.heterozygosity(self.facts) < FEW_ALLELES);
-        if are_errors && !is_thin(round.copy_tenths) && is_inbred() {
-            RoundSpec { min_count: self.min_count(3), ..round }
-        } else {
-            round
-        }
+        twice > 2 * thrice && 2 * thrice < 3 * four_times && !is_thin(round.copy_tenths) && is_inbred()
     }
 
     /// The threshold that asks for so many different reads, unless the user has given one.
