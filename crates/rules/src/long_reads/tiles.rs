@@ -15,8 +15,10 @@ use super::seeds::{Seed, sampled};
 
 /// The bases of a tile's seed.
 pub const SEED_BASES: usize = 17;
-/// One k-mer in so many is a tile.
+/// At least one k-mer in so many is a tile, and at most twice as many are.
 const TILE_SPACING: usize = 12;
+/// Only a tile that has a wrong base in an arm can mend it. With so many seeds in the length of an arm, chance seldom leaves none.
+const SEEDS_PER_ARM: usize = 4;
 /// A greater k has only the middle of each k-mer in its tile.
 pub const LONGEST_ARM: usize = 52;
 /// The arms of a question have so many bases, which leaves room for insertions.
@@ -74,8 +76,9 @@ pub struct Tiling {
 impl Tiling {
     /// Noisy reads spoil half of the seeds, so they get twice as many. The tiles of the least k are a little longer than k.
     pub fn new(k: usize, survey: &Survey) -> Self {
-        let spacing = if survey.survival() < LEAST_ACCURATE_SURVIVAL { TILE_SPACING / 2 } else { TILE_SPACING };
-        Self { arm: (k.saturating_sub(SEED_BASES) / 2).clamp(1, LONGEST_ARM), spacing }
+        let arm = (k.saturating_sub(SEED_BASES) / 2).clamp(1, LONGEST_ARM);
+        let wanted = if survey.survival() < LEAST_ACCURATE_SURVIVAL { 0 } else { arm / SEEDS_PER_ARM };
+        Self { arm, spacing: wanted.clamp(TILE_SPACING / 2, TILE_SPACING) }
     }
 
     /// The bases in a tile.
