@@ -25,7 +25,26 @@ At 18x, most lacking alleles are in pieces that are too short for a contig, and 
 | `--min-contig-len 80` | 72 |
 | That with `-k 41` | 29 |
 
-Lengthening each with its flanks has not been tried.
+**A third fix.** With `keep`, an open end that is an arm of a fork gets up to 100 bases of the only unitig beyond it, if its own reads give fewer. `most_alleles_that_are_read_thinly_are_lengthened_to_contigs` fails without that.
 
-With 5x HiFi at 0.5%, two samples of 3 Mb have 25 and 31 cuts a Mb, for 12 with `4d8eec97`. Without long reads both versions have 3 to 4, so the gaps make them. The reads cover each haplotype only twice.
-In one sample they now make 2,193 joins for 1,256, and both haplotypes are written, where `4d8eec97` wrote one and a half. The single cuts were not traced.
+| Sites that lack an allele, % | 14x | 18x | 18x, 0.5% | 25x | 40x | 40x, 0.5% | 100x | The contigs' length at 18x, in genomes |
+|---|---|---|---|---|---|---|---|---|
+| No flanks | 56 | 35 | 29 | 15 | 2.0 | 0.3 | 4.1 | 1.7 |
+| 75 bases | 29 | 17 | 13 | 6 | 1.4 | 0.2 | 4.1 | 1.8 |
+| 150 bases | 25 | 15 | 11 | 6 | 1.4 | 0.2 | 4.1 | 2.0 |
+
+The samples have 300 kb, and 0.2% of heterozygosity unless stated. Five have 40% of repeats. With 100 bases, one flank is enough at the least k. Only one sample has a wrong base more. It costs three exchanges, with `keep` only.
+What is left at 100x was not traced. A sixth of those repeats are identical, and no anchor holds their alleles.
+
+## With HiFi reads
+
+**How it showed.** With 5x HiFi at 0.5%, two samples of 3 Mb had 31 and 25 cuts a Mb, for 12 with `4d8eec97`. Without long reads both versions have 3 to 4.
+
+**Cause.** The cuts are errors of the long reads that polishing has left. `keep` had lowered k from 85 to 75, which shortens the tiles. One k-mer in twelve was a tile, so chance left twice as many bases without one.
+
+**Fix.** There are now about four seeds in the length of an arm, but at most one in six k-mers. That gives 22 and 18 cuts a Mb, and 3.3 seeds give 24 and 20. At k=65 three samples go from 27-35 to 14-18.
+`gaps_are_polished_well_at_the_smaller_k_that_kept_alleles_need` fails without it.
+
+**Cost.** Below k=113, accurate reads take up to twice the tiles, as noisy ones always did. That was not timed.
+
+**Still open.** Both haplotypes are now written, where `4d8eec97` wrote one and a half, so more gaps are filled from the two or three reads of one haplotype. At the same k and spacing, a filled megabase has 44 cuts for 25.

@@ -9,6 +9,7 @@
 mod anchors;
 mod connect;
 mod connections;
+mod flanks;
 mod join;
 mod loops;
 mod open_ends;

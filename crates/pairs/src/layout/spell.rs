@@ -18,6 +18,7 @@ use thresh_rules::format::Visit;
 use thresh_rules::pairs::{PairRules, Role};
 
 use super::anchors::Anchor;
+use super::flanks::Flanks;
 use super::join::{Join, Joins, Outcome};
 use crate::chains::{self, Labelled};
 use crate::end_lists::EndLists;
@@ -134,6 +135,7 @@ impl Joins<'_> {
         let merged = self.close_loops(team, &labels)?;
         let Setting { graph, rules, totals, .. } = self.evidence.setting;
         let circles = graph.circles(team)?;
+        let flanks = rules.keeps_alleles.then(|| Flanks::send(team, graph)).transpose()?;
         // Each task frees its own cells.
         let tasks = self.evidence.buckets.into_iter().zip(self.anchors).zip(self.joins).zip(labels).enumerate();
         let layout = graph.ids().layout(team, 16 * graph.ids().total());
@@ -141,9 +143,11 @@ impl Joins<'_> {
             let (bucket, (((extensions, anchors), joins), labels)) = task;
             let (extensions, anchors, joins, labels) =
                 (extensions.into_inner()?, anchors.into_inner()?, joins.into_inner()?, labels.read()?);
+            let flanks = flanks.as_ref().map(|lists| lists[bucket].read()).transpose()?;
+            let flanks = Flanks::new(flanks.as_ref().map_or(&[], |records| records));
             let (mut labels, mut figures) = (Labelled::read_all(&labels).peekable(), Figures::default());
             for (unitig, anchor) in graph.bucket(bucket)?.iter().zip(anchors) {
-                let (sides, is_written) = sides_of(rules, unitig, anchor, &circles, &extensions, &joins);
+                let (sides, is_written) = sides_of(rules, unitig, anchor, &circles, &extensions, &joins, &flanks);
                 let (checksum, label) = (unitig.sequence.checksum(), labels.next_if(|it| it.id == unitig.id));
                 let own = Figures {
                     anchors: (anchor.role() != Role::NoAnchor).into(),
@@ -189,6 +193,7 @@ fn sides_of<'a>(
     circles: &BTreeSet<UnitigId>,
     extensions: &'a EndLists,
     joins: &'a EndLists,
+    flanks: &Flanks<'a>,
 ) -> ([Side<'a>; 2], bool) {
     let (ends, role) = (UnitigEnd::both(unitig.id), anchor.role());
     let [(first, path_before), (last, path_after)] = ends.map(|end| extended(extensions.get(end)));
@@ -203,6 +208,7 @@ fn sides_of<'a>(
             }
             None => {
                 let bases = extension.first_bases(if has_flanks { extension.uncontested } else { 0 });
+                let bases = flanks.of(end).filter(|it| has_flanks && it.len() > bases.len()).unwrap_or(bases);
                 Side {
                     neighbour: None,
                     overlap: 0,

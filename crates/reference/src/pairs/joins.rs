@@ -7,12 +7,16 @@ use thresh_rules::UnitigEnd;
 use thresh_rules::alternates::Origin;
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::consensus::Consensus;
-use thresh_rules::pairs::{ConnectedEnd, Connection, MOST_ANCHORS_BEHIND, ROUTING_HOPS, Role, Route, Verdict};
+use thresh_rules::pairs::{
+    ConnectedEnd, Connection, FLANK_BASES, MOST_ANCHORS_BEHIND, ROUTING_HOPS, Role, Route, Verdict,
+};
 
 use super::anchors::Anchors;
 use super::bases::reverse_complement;
 use super::consensus::{Extended, Extension};
 use crate::contigs::Contig;
+use crate::graph::Links;
+use crate::junctions::End;
 
 pub(super) struct Layout {
     /// The role of each unitig.
@@ -200,6 +204,7 @@ impl Layout {
     pub fn spell(&self, anchors: &Anchors, ends: &[Extended]) -> [Vec<Contig>; 2] {
         let (rules, mut contigs, mut alternates) = (&anchors.rules, Vec::new(), Vec::new());
         let (mut is_spelt, are_circles) = (vec![false; self.roles.len()], anchors.graph.are_circles());
+        let links = rules.keeps_alleles.then(|| anchors.graph.links());
         // What no walk from an open end reaches is a circle. Its walk begins at the first end of its least unitig.
         let open_ends = (0..ends.len()).filter(|&end| self.joins[end].is_none());
         for entry in open_ends.chain((0..ends.len()).step_by(2)) {
@@ -241,8 +246,9 @@ impl Layout {
             let role = self.roles[entry / 2];
             let is_circular = self.joins[entry].is_some() || members.len() == 1 && are_circles[entry / 2];
             if role == Role::Anchor && !is_circular {
-                let [before, after] = [before, after].map(|flank| &flank.bases[..flank.uncontested]);
-                bases = [&reverse_complement(before), &bases, after].concat();
+                let [before, after] =
+                    [entry, exit].map(|end| flank(anchors, links.as_ref(), end, &ends[end].extension));
+                bases = [&reverse_complement(&before)[..], &bases, &after].concat();
                 let first = rules.doubtful_bases(before.len(), |len| bases[..len.min(bases.len())].has_tandem_repeat());
                 let last = rules
                     .doubtful_bases(after.len(), |len| bases[bases.len().saturating_sub(len)..].has_tandem_repeat());
@@ -262,6 +268,17 @@ impl Layout {
         }
         [contigs, alternates]
     }
+}
+
+/// What is written beyond an open end. The `links` are given if alleles are kept.
+fn flank(anchors: &Anchors, links: Option<&Links>, end: usize, extension: &Extension) -> Vec<u8> {
+    let of_graph = links.and_then(|links| {
+        let &[next] = links.of(End::both(end / 2)[end % 2]) else { return None };
+        let bases = anchors.towards(next.index() ^ 1).into_iter().skip(anchors.rules.k - 1).take(FLANK_BASES);
+        (links.of(next).len() > 1).then(|| Vec::from_iter(bases))
+    });
+    let longer = of_graph.filter(|it| it.len() > extension.uncontested);
+    longer.unwrap_or_else(|| extension.bases[..extension.uncontested].to_vec())
 }
 
 fn is_on_one_strand(anchors: &Anchors, ends: &[Extended], id: usize) -> bool {

@@ -45,7 +45,7 @@
 //! 9. **Spell** each chain of joined anchors, with the sequence of each connection between them. A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. One that is
 //!    [the other allele](PairRules::is_other_allele) is an alternate, however short it is. Any other gets the uncontested
-//!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). See
+//!    part of the extension at each open end, or a [flank](FLANK_BASES), less its [doubtful bases](PairRules::doubtful_bases). See
 //!    [`PairRules::is_written_alone`] for the unitigs that are joined to nothing. No contig is written that is shorter than
 //!    [`PairRules::min_contig_len`], and each gets the [mean count of its unitigs](PairRules::total_count).
 //!    Whatever else no contig holds is [added to the alternates](crate::alternates) afterwards.
@@ -95,6 +95,7 @@ pub use self::paths::{
 pub use self::placement::{LONGEST_READ, Placement, SEARCHED_KMERS, needs_last_kmer};
 pub use self::recruit::{Recruit, SIGNATURE_BASES, Signature};
 pub use self::routes::{ROUTING_HOPS, Route, TOLD_ANCHORS};
+pub use self::written::FLANK_BASES;
 use crate::Contaminant;
 
 /// The thresholds by which pairs are used on one graph. They come from [`DepthSurvey::rules`].

@@ -7,6 +7,9 @@ use super::connections::LONGEST_REPEAT_KMERS;
 use super::{Depth, PairRules, Role};
 use crate::Coverage;
 
+/// An allele that is read thinly has too few reads to be extended to the length of a contig. So if alleles are kept, an open end that
+/// is an arm of a fork gets up to so many bases of the only unitig beyond that, unless its extension gives it as many.
+pub const FLANK_BASES: usize = 100;
 /// So many bases at an open end of a contig are searched for a tandem repeat. That is about the longest insert.
 const SEARCHED_BASES: usize = 1000;
 

@@ -29,6 +29,12 @@ fn the_least_length_waits_until_long_reads_have_joined_the_contigs() {
     assert!(run["long_reads"]["used"] == false && run["contigs"] == 1, "{}", run["contigs"]);
 }
 
+/// The 31 bases around each allele of two haplotypes that differ only by substitutions, except near their ends.
+fn alleles(haplotypes: &[String; 2]) -> Vec<String> {
+    let sites = (1000..haplotypes[0].len() - 1000).filter(|&at| haplotypes[0][at..=at] != haplotypes[1][at..=at]);
+    Vec::from_iter(sites.flat_map(|at| haplotypes.each_ref().map(|it| it[at - 15..at + 16].to_owned())))
+}
+
 #[test]
 fn both_alleles_are_kept_on_request_with_long_reads_or_without() {
     for (seed, spacing) in [(1, 1000), (2, 500), (3, 200)] {
@@ -40,14 +46,25 @@ fn both_alleles_are_kept_on_request_with_long_reads_or_without() {
             reads.extend(sample.long_reads(haplotype, 15_000, 3));
         }
         sample.write_long_reads(&reads);
-        let sites = (1000..149_000).filter(|&at| haplotypes[0][at..=at] != haplotypes[1][at..=at]);
-        let alleles =
-            Vec::from_iter(sites.flat_map(|at| haplotypes.each_ref().map(|it| it[at - 15..at + 16].to_owned())));
         for options in ["", "--long-reads long.fa"] {
             sample.assemble_seed(seed, &format!("--haplotypes keep {options}"));
-            let found = share_found(&alleles, &sample.sequences("out/contigs.fa"));
+            let found = share_found(&alleles(&haplotypes), &sample.sequences("out/contigs.fa"));
             assert!(found > 0.98, "{spacing} {options}: {found}");
         }
+    }
+}
+
+#[test]
+fn most_alleles_that_are_read_thinly_are_lengthened_to_contigs() {
+    for seed in 1..=3 {
+        let mut sample = Sample::new(seed);
+        let one = sample.random(150_000);
+        let haplotypes = [sample.mutated(&one, 500), one];
+        haplotypes.iter().for_each(|haplotype| sample.read(haplotype, 9));
+        sample.assemble_seed(seed, "--haplotypes keep --gfa");
+        let contigs = sample.sequences("out/contigs.fa");
+        let (found, right) = (share_found(&alleles(&haplotypes), &contigs), share_found(&contigs, &haplotypes));
+        assert!(found > 0.88 && right > 0.99, "{seed}: {found} and {right}");
     }
 }
 
@@ -131,4 +148,17 @@ fn a_thin_part_of_the_genome_is_no_contaminant_if_the_given_size_needs_it() {
     let is_named =
         |size| sample.assemble(&format!("--genome-size {size}"))["warning_codes"].to_string().contains("contamination");
     assert_eq!(["160k", "200k", "270k"].map(is_named), [true, true, false]);
+}
+
+#[test]
+fn gaps_are_polished_well_at_the_smaller_k_that_kept_alleles_need() {
+    for seed in 1..=2 {
+        let sandbox = Sandbox::new();
+        sandbox.run(&format!("simulate -t 2 -o reads --profile plant --genome-size 1M --long-reads hifi --seed {seed}"));
+        let reads = "reads/L1_R1.fq reads/L1_R2.fq --long-reads reads/long.fq";
+        sandbox.run(&format!("assemble --nodes 2 -t 2 --haplotypes keep -k 65 -o out {reads}"));
+        let score = sandbox.run("score reads/genome.fa out/contigs.fa");
+        let cuts = score.split_whitespace().find_map(|it| it.strip_prefix("cuts_per_mb=")).unwrap();
+        assert!(cuts.parse::<f64>().unwrap() < 23.0, "{seed}: {score}");
+    }
 }
