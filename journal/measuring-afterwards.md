@@ -108,3 +108,5 @@ Of the small, awkward samples, 183 of 192 and then 91 of 96 sizes were within a 
 - A virus at over about 15,000x has no completeness, since the sample leaves out such k-mers.
 
 A contaminant that is too thin for long unitigs, at over two fifths of the genome's depth, counts towards the size. [The script](../tests/known/genomes/contaminant-in-pieces-counts-towards-the-size.py) is expected to fail.
+Thirteen of twenty samples at 12x to 20x with a contaminant at half of their depth have a size that is over a tenth off. Asking for no very long unitigs below the valley leaves eleven. So does that with a valley twice as full, and with pieces of any length over k.
+Sixteen other awkward samples have three wrong sizes either way. That is too little for giving up the guard of real hybrids, so the rule stays. In such thin reads, the two depths leave no valley between them.

@@ -14,3 +14,7 @@ The looser limits for tetraploids were suspected, but matter only for a contamin
 **Cost.** Such a sample's graph is built twice, as it was by `4d8eec97`.
 
 **Still open.** A thinly read contaminant has few long unitigs. One diploid of 1% in 60 such samples is still written twice.
+
+An independent tester of the answers, a model, found that a contaminant as large as the genome has a diploid of 0.5% written twice too. `4d8eec97` wrote it once. A suspect may have at most 0.6 of the genome's size.
+A limit of 1.2 mends that sample, and changes none of 76 tetraploids and contaminated diploids. But three inbred genomes with duplications of 100 kb between flanks of 25 kb then lose a third of their sequence and get 422 false joins, as they did from `4d8eec97`. Their unique flanks are as long, as deep and as many as that contaminant's unitigs.
+So the limit stays: writing twice loses nothing, and it warns. [The script](../../tests/known/genomes/diploid-beside-a-contaminant-is-written-twice.py) is expected to fail.

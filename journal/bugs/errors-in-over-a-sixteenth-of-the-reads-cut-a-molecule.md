@@ -81,3 +81,5 @@ The cluster wrote the same files as the reference on 1, 3 and 7 nodes, with litt
 The ends of linear molecules have since been [mended](ends-of-a-linear-plasmid-are-taken-for-errors.md).
 
 An error that a sixth of the reads have on both strands, and a true variant in a sixth of the molecules, give the same reads. [The script](../../tests/known/genomes/error-on-both-strands-is-written.py) is expected to fail.
+
+Deleting every short branch with under a quarter of the depth of an unbranched one was tried. In eight awkward samples it took the lost k-mers from 11 to 70 in a million, and the lost alleles from 198 to 6,597. False k-mers of the contigs only fell from 164 to 158, and the script's error was still written.

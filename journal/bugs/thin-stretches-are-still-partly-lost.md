@@ -82,3 +82,5 @@ later rounds are unchanged, and the two rows at low coverage still pin 63. It no
 **Independent check.** In three fresh hexaploids, the share of the k-mers that only a stretch at 6x has stayed at 55% from pairs, rose from
 50% to 59% from single reads, and from 26% to 28% with 0.8% errors. There was one more inexact contig among them, and none more in six other
 samples with up to 1% errors. By reading, the changed test is stricter than before.
+
+**A fourth attempt** set aside every unitig of at least k k-mers that is no error of a deeper branch, however few its reads are or on how few strands. Eight awkward samples lost as many k-mers as before, 11 in a million, and 185 alleles for 198. Their alternates had 1,239 false k-mers for 1,003, so it was not kept.

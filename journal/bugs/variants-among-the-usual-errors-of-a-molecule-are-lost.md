@@ -44,3 +44,5 @@ With uneven errors, a tester counted up to five times as many false alternates a
 now, but fainter ones were not tried.
 
 [The script](../../tests/known/genomes/nuclear-variants-beside-a-deep-plastid-are-in-no-file.py) is expected to fail.
+
+With the present test for errors, a chance of one in a thousand was tried for one in 100,000. The script's variant stays lost, and eight awkward samples have 2,117 false k-mers in a million among their alternates, for 1,003, and lose as many true ones.

@@ -154,7 +154,8 @@ fn a_thin_part_of_the_genome_is_no_contaminant_if_the_given_size_needs_it() {
 fn gaps_are_polished_well_at_the_smaller_k_that_kept_alleles_need() {
     for seed in 1..=2 {
         let sandbox = Sandbox::new();
-        sandbox.run(&format!("simulate -t 2 -o reads --profile plant --genome-size 1M --long-reads hifi --seed {seed}"));
+        sandbox
+            .run(&format!("simulate -t 2 -o reads --profile plant --genome-size 1M --long-reads hifi --seed {seed}"));
         let reads = "reads/L1_R1.fq reads/L1_R2.fq --long-reads reads/long.fq";
         sandbox.run(&format!("assemble --nodes 2 -t 2 --haplotypes keep -k 65 -o out {reads}"));
         let score = sandbox.run("score reads/genome.fa out/contigs.fa");
