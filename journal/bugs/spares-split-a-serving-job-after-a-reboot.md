@@ -11,13 +11,3 @@
 **Test.** `a_host_that_has_left_may_be_back_beside_the_one_that_wins_a_tie`.
 
 **Cost.** Such a job needs `--gone` for the host that was killed.
-
-## A first host that serves alone
-
-The same tester cut off the first of two serving hosts, which served on alone, and gave its rank a spare. `stop` exited with 0, and the first host went on answering.
-
-**Fix.** Under `--serve` with `--peers`, a host that is most of its team by itself is not replaced without `--gone`.
-
-**Test.** `a_spare_for_a_first_host_that_may_serve_alone_needs_the_users_word`.
-
-**Cost.** That option, if the first host of a team of two was killed and another takes its place.

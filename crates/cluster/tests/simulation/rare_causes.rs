@@ -29,6 +29,7 @@ scripts! {
     a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry: expect_failures("while it was out of touch"),
     a_node_whose_job_was_drawn_anew_succeeds_with_that: run_scenario(12),
     most_hosts_serve_on_though_some_are_just_back_from_a_cut: expect_failures("until four serve"),
+    a_stop_fails_while_a_first_host_that_was_replaced_may_serve_on: expect_failures("the stop is acknowledged"),
     a_resumed_job_does_not_wait_for_a_crawling_disk: expect_failures("waited in vain until the others are at work"),
 }
 
@@ -143,4 +144,22 @@ fn a_resumed_job_does_not_wait_for_a_crawling_disk() -> Script {
     job.start_all();
     job.wait_until("the others are at work", |job| job.epoch_at_work(0).is_some());
     job.abandon()
+}
+
+/// See journal/bugs/replaced-first-host-answers-on-after-the-stop.md. The job cannot tell this loss of power from a cut.
+fn a_stop_fails_while_a_first_host_that_was_replaced_may_serve_on() -> Script {
+    let mut workload = Workload::streamed(&[0, 1]);
+    workload.serve();
+    workload.spec.own_inputs = true;
+    workload.outs().iter().for_each(|out| std::fs::create_dir_all(out).unwrap());
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.assemble();
+    job.cut_power([0]);
+    job.destroy([0]);
+    job.network().move_port(0);
+    job.start_crashed();
+    job.await_status("both serve", |it| it.published);
+    assert!(job.stop_at(&[0, 1]).is_err(), "the stop is acknowledged");
+    job
 }

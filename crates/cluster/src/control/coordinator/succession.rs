@@ -228,7 +228,7 @@ fn is_no_process_elsewhere(roster: &Roster, manifest: &JobManifest) -> bool {
 /// The nodes that have new processes, while those that they replace [may only be cut off](Roster::unconfirmed_predecessor).
 ///
 /// The processes of a single host cannot acknowledge anything by themselves, so one host may be replaced. But not if they are most of
-/// a team, and may serve lookups, or another host may have come to them. Any may have that has been replaced after it left, or that the job has never seen.
+/// a team, and another host may have come to them. Any may have that has been replaced after it left, or that the job has never seen.
 pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
     let (spec, job) = (&roster.config.spec, manifest.job);
     let mut new = roster.followers.iter().filter(|(_, it)| it.report.job.is_none()).map(|(&node, _)| node);
@@ -239,9 +239,8 @@ pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) 
             || roster.latest_process(job, node).is_none() && !roster.is_said_to_be_gone(node)
     };
     let are_most_of_any = || electorates(roster, manifest).any(|(_, team)| team.is_won(|node| nodes.contains(&node)));
-    let may_serve = spec.serve && spec.own_inputs;
-    let may_go_on = hosts.len() > 1 || hosts.len() == 1 && (may_serve || new.any(may_have_come)) && are_most_of_any();
-    if may_go_on && (manifest.has_open_stream() || may_serve) { nodes } else { Vec::new() }
+    let may_go_on = hosts.len() > 1 || hosts.len() == 1 && new.any(may_have_come) && are_most_of_any();
+    if may_go_on && (manifest.has_open_stream() || spec.serve && spec.own_inputs) { nodes } else { Vec::new() }
 }
 
 /// Says so if every node is heard, but the job cannot count on some of them.

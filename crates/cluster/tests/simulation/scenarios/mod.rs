@@ -172,7 +172,6 @@ scenarios! {
     splits::an_empty_disk_makes_no_majority_of_a_team_that_has_gone_on: 12,
     splits::an_empty_disk_makes_no_majority_beside_spares_for_hosts_that_may_go_on: 8,
     splits::a_host_that_has_left_may_be_back_beside_the_one_that_wins_a_tie: 8,
-    splits::a_spare_for_a_first_host_that_may_serve_alone_needs_the_users_word: 8,
     splits::most_nodes_with_old_disks_form_no_second_team: 12,
     splits::a_host_that_is_cut_off_forms_no_team_though_it_has_most_nodes: 12,
     splits::a_host_with_every_third_node_forms_no_team: 1,

@@ -116,25 +116,6 @@ pub fn a_host_that_has_left_may_be_back_beside_the_one_that_wins_a_tie() -> Scri
     job.abandon()
 }
 
-pub fn a_spare_for_a_first_host_that_may_serve_alone_needs_the_users_word() -> Script {
-    let mut job = reading(2, |it| {
-        it.serve();
-        it.spec.own_inputs = true;
-    });
-    job.await_status("it has published", |status| status.published);
-    job.cut_power([0]);
-    job.destroy([0]);
-    job.network().move_port(0);
-    job.start([0]);
-    job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 0"));
-    assert!(!job.answers_lookups_at(&[0, 1]));
-    job.kill([0]);
-    job.start_without([0], &[0]);
-    job.await_whole_team();
-    assert!(job.answers_lookups_at(&[0, 1]));
-    job.abandon()
-}
-
 /// The restarted nodes have forgotten that the team has shrunk without them, and found a second Raft group.
 pub fn most_nodes_with_old_disks_form_no_second_team() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..8));
