@@ -143,7 +143,6 @@ pub fn configure(folder: &Path) -> Config {
         node: 0,
         first_out: None,
         late_address: None,
-        ip: None,
         pipe_checksums: Default::default(),
         streams_of_results: Default::default(),
         incarnation: 1,

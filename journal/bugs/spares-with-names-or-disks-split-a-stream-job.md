@@ -31,6 +31,8 @@ Another such tester gave the spares the old host names too, as machines from a t
 
 **Test.** `machines_with_the_names_of_most_hosts_do_not_show_that_those_are_dead`.
 
+The first version looked for its address once, at the start. A tester's hosts started before their network, found none, and were taken for spares. A node now looks once a leader has answered it.
+
 **Cost.** Such a job also needs `--gone` if most of it was killed, and two hosts come back with other IP addresses.
 
 **What no fix can do.** Two of three hosts fall silent, and two machines with their names and IP addresses then answer. In one history the hosts have rebooted, and the job must resume. In the other those are clones,

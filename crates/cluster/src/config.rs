@@ -1,7 +1,6 @@
 //! What a node is started with.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -160,8 +159,6 @@ pub struct Config {
     pub node: usize,
     /// Its address, if it has come too late to be in that list.
     pub late_address: Option<String>,
-    /// The IP address from which its machine reaches the others, if that is known. Two machines may have one name.
-    pub ip: Option<IpAddr>,
     /// A random number that tells this process from any earlier or later process of the same node.
     pub incarnation: u64,
     /// Whether it is certain that this node has had no earlier process in this job. An empty folder does not show that.

@@ -7,7 +7,7 @@ use std::io::{
     self,
     ErrorKind::{AddrNotAvailable, HostUnreachable, NetworkUnreachable},
 };
-use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
@@ -39,6 +39,10 @@ pub trait Network: Send + Sync {
     /// Whether `host:port` may be an address of this machine. It blocks.
     fn may_be_local(&self, _address: &str) -> bool {
         true
+    }
+    /// The IP address from which this machine reaches the first of these addresses that is not on loopback.
+    fn ip_towards(&self, _addresses: Vec<String>) -> BoxFuture<'_, Option<IpAddr>> {
+        Box::pin(async { None })
     }
 }
 
@@ -151,6 +155,19 @@ impl Network for Endpoint {
         let Ok(mut found) = format!("{}:9", host_part(address)).to_socket_addrs() else { return true };
         found.any(|address| is_local(address).unwrap_or(true))
     }
+
+    fn ip_towards(&self, addresses: Vec<String>) -> BoxFuture<'_, Option<IpAddr>> {
+        let find = move || addresses.iter().find_map(|address| source_towards(address));
+        Box::pin(async { tokio::task::spawn_blocking(find).await.ok()? })
+    }
+}
+
+/// To connect such a socket sends nothing.
+fn source_towards(address: &str) -> Option<IpAddr> {
+    let target = address.to_socket_addrs().ok()?.filter(|it| !it.ip().is_loopback()).min()?;
+    let any: IpAddr = if target.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    Some(socket.connect(target).and_then(|()| socket.local_addr()).ok()?.ip())
 }
 
 /// A machine may let its programs bind any address, so this asks its routes. To connect such a socket sends nothing.

@@ -1,6 +1,5 @@
 //! The cores, memory and other resources that this process may use on its machine.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
 use std::path::Path;
 use std::time::Duration;
 
@@ -19,17 +18,6 @@ const THREAD_KEEP_ALIVE: Duration = Duration::from_millis(200);
 
 /// How long Slurm is waited for by a command that can do without its answer.
 pub const SHORT_PATIENCE: Duration = Duration::from_secs(5);
-
-/// The IP address from which this machine reaches the first of these addresses that is not on loopback. To connect such a
-/// socket sends nothing.
-pub fn ip_towards<'a>(mut addresses: impl Iterator<Item = &'a str>) -> Option<IpAddr> {
-    addresses.find_map(|address| {
-        let target = address.to_socket_addrs().ok()?.filter(|it| !it.ip().is_loopback()).min()?;
-        let any: IpAddr = if target.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        let socket = UdpSocket::bind((any, 0)).ok()?;
-        Some(socket.connect(target).and_then(|()| socket.local_addr()).ok()?.ip())
-    })
-}
 
 pub fn cores() -> usize {
     let available = std::thread::available_parallelism().map_or(1, usize::from);

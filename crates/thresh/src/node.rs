@@ -143,9 +143,7 @@ pub async fn run_on(
     on_start: impl FnOnce(&Arc<Node>),
     on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
-    let addresses = std::iter::once(config.address()).chain(config.spec.peers.iter().map(String::as_str));
-    let ip = if config.spec.own_inputs { machine::ip_towards(addresses) } else { None };
-    let config = Config { incarnation: thresh_files::unique_number(), ip, ..config };
+    let config = Config { incarnation: thresh_files::unique_number(), ..config };
     memory::limit_reading(&config);
     let platform = Platform::new(endpoint.clone(), disk, Arc::new(Threads));
     let link_readers = Some(machine::runtime(config.threads)?.handle().clone());

@@ -7,8 +7,9 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -21,6 +22,7 @@ use super::progress::Progress;
 use super::search::{OVERDUE, Route, Search};
 use crate::config::Config;
 use crate::out;
+use crate::platform::Network;
 use crate::protocol::holdings::Holdings;
 use crate::protocol::job_state::{JobManifest, Out, Outcome, STOPPED, Success};
 use crate::protocol::messages::{
@@ -57,6 +59,9 @@ pub(crate) struct Follower {
     pub success: watch::Sender<Option<Success>>,
     /// See [`Report::is_superseded`].
     pub is_superseded: AtomicBool,
+    pub network: Arc<dyn Network>,
+    /// See [`Hello::ip`].
+    pub ip: OnceLock<IpAddr>,
 }
 
 /// When, and from whom, this node last had an answer to a heartbeat.
@@ -399,6 +404,9 @@ impl Follower {
     }
 
     async fn send_heartbeat(&self, route: Route, with_hello: bool) -> (Route, io::Result<Response>) {
+        if with_hello {
+            self.look_for_ip(route.via.unwrap_or(route.to)).await;
+        }
         let Config { location, inputs, node, incarnation, .. } = &*self.config;
         let known = self.job_update.borrow().clone();
         // The leader may be waiting to hear that this node's disk has recovered.
@@ -413,7 +421,7 @@ impl Follower {
             means_saved_streams: self.config.means_saved_streams,
             streams_of_results: self.config.streams_of_results.clone(),
             location: location.clone(),
-            ip: self.config.ip,
+            ip: self.ip.get().copied(),
             inputs: inputs.iter().cloned().map(Arc::new).collect(),
             out: self.out(),
             out_path: if self.config.spec.own_inputs { self.config.out.display().to_string() } else { String::new() },
@@ -464,6 +472,19 @@ impl Follower {
             foreign_version: (known.job != 0 && known.leader != route.to).then_some(known.version),
         };
         (route, self.call(route, Request::Heartbeat(Box::new(heartbeat))).await)
+    }
+
+    /// A peer may start before its network is up, so it looks only once another node has answered.
+    async fn look_for_ip(&self, answered: usize) {
+        if self.config.spec.own_inputs && self.ip.get().is_none() {
+            let list = self.rpc.addresses.list();
+            let likeliest = [self.config.node, answered].into_iter().filter_map(|node| list.get(node));
+            if let Ok(Some(ip)) =
+                timeout(CALL_LIMIT / 2, self.network.ip_towards(likeliest.chain(&*list).cloned().collect())).await
+            {
+                self.ip.get_or_init(|| ip);
+            }
+        }
     }
 
     /// Asks whoever has answered the last heartbeat, unless the next answer is overdue.

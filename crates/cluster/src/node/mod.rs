@@ -143,6 +143,8 @@ impl Node {
             heartbeats_sent: 0.into(),
             success: watch::Sender::default(),
             is_superseded: false.into(),
+            network: platform.network.clone(),
+            ip: Default::default(),
         });
         let discovery =
             Arc::new(Discovery { config, raft: raft.clone(), leader: leader.clone(), follower: follower.clone() });

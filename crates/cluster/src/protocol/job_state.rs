@@ -152,7 +152,7 @@ pub(crate) struct Process {
     /// A digest of its address, if the user has chosen that.
     #[serde(default)]
     pub address: Option<u64>,
-    /// See [`crate::Config::ip`].
+    /// See [`Hello::ip`](super::messages::Hello::ip).
     #[serde(default)]
     pub ip: Option<IpAddr>,
     /// Whether it has said that it leaves the job, or the user has said that it is gone.

@@ -47,7 +47,7 @@ pub(crate) enum Past {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub location: Location,
-    /// See [`crate::Config::ip`].
+    /// The IP address from which its machine reaches the others, if that is known. Two machines may have one name.
     pub ip: Option<IpAddr>,
     pub inputs: Vec<Arc<Declared>>,
     pub out: Out,

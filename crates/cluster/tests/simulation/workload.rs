@@ -268,7 +268,6 @@ impl Workload {
             incarnation,
             late_address: None,
             pipe_checksums: self.pipe_checksums.get().cloned().unwrap_or_default(),
-            ip: None,
             is_first_process: false,
             lacks_folder: false,
             is_folder_unread: false,

@@ -50,7 +50,6 @@ fn config() -> Config {
         incarnation: 0,
         late_address: None,
         pipe_checksums: Default::default(),
-        ip: None,
         is_first_process: false,
         lacks_folder: false,
         is_folder_unread: false,
