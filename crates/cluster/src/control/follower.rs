@@ -74,6 +74,8 @@ pub(crate) struct Contact {
     version: u64,
     handover: Handover,
     does_team_copy: bool,
+    /// See [`JobUpdate::has_job_begun`].
+    pub has_job_begun: bool,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
     /// Whether this node or another has found a process gone while it was still in touch, and so would have heard had the
@@ -306,7 +308,7 @@ impl Follower {
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
                             let (answered, does_team_copy) = (Some((route, Instant::now())), latest.does_team_copy);
-                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, handover: latest.handover, does_team_copy, ..Contact::default() });
+                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, handover: latest.handover, does_team_copy, has_job_begun: latest.has_job_begun, ..Contact::default() });
                             return Ok(*latest);
                         }
                         Ok(Response::Refused(reason)) => {

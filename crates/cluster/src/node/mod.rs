@@ -455,7 +455,9 @@ impl Node {
         let is_current =
             latest.outcome.is_some() || self.follower.contact.borrow().leader(&self.context.config).is_some();
         // A job that no disk has may be drawn anew, and a client's stream would then be of no job.
-        let is_saved = self.follower.progress.report().job.is_some() || self.follower.manifest.has_saved(latest.job);
+        let is_saved = self.follower.progress.report().job.is_some()
+            || self.follower.manifest.has_saved(latest.job)
+            || self.follower.contact.borrow().has_job_begun;
         if !is_current {
             Response::NotLeader(None)
         } else if is_saved || latest.job == 0 || latest.outcome.is_some() {

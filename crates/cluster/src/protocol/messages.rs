@@ -290,11 +290,13 @@ impl Heartbeat {
 /// What the leader tells a node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobUpdate {
-    /// Differs whenever the rest does, apart from the next two.
+    /// Differs whenever the rest does, apart from the next three.
     pub version: u64,
     pub handover: Handover,
     /// Whether there is a team at work that can spread copies as widely as all live nodes could.
     pub does_team_copy: bool,
+    /// Whether any node has worked on the job. Until one has, it may be on no disk, and be drawn anew.
+    pub has_job_begun: bool,
     pub job: u64,
     /// The earlier jobs that some node knows to have succeeded, so that their batches are no longer needed.
     pub finished_jobs: Vec<u64>,

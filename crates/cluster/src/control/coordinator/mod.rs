@@ -70,6 +70,8 @@ pub(crate) struct Coordinator {
     refusing: BTreeSet<usize>,
     /// See [`crate::protocol::messages::JobUpdate::does_team_copy`].
     pub does_team_copy: bool,
+    /// See [`crate::protocol::messages::JobUpdate::has_job_begun`].
+    pub has_job_begun: bool,
     /// See [`crate::protocol::messages::JobUpdate::are_reads_settled`].
     are_reads_settled: bool,
     is_proposing: bool,
@@ -96,6 +98,7 @@ impl Coordinator {
             given_up_for_dead: BTreeMap::new(),
             refusing: BTreeSet::new(),
             does_team_copy: false,
+            has_job_begun: false,
             are_reads_settled: false,
             is_proposing: false,
             stop: None,
@@ -166,6 +169,7 @@ impl Coordinator {
         }
         if let Some(before) = self.roster.take_report(heartbeat) {
             let latest = &self.roster.followers[&node].report;
+            self.has_job_begun |= latest.job == Some(self.roster.manifest().job);
             self.deadline.note_progress(&before, latest);
             self.effects.extend(self.links.take_complaint(&self.roster, node));
             let has_changed = before.state != latest.state;

@@ -138,6 +138,7 @@ scenarios! {
     partitions::a_host_is_not_taken_back_while_it_loses_large_packets: 3,
     partitions::a_client_goes_round_a_node_that_loses_its_large_packets: 2,
     partitions::a_client_that_reaches_only_one_node_goes_through_that: 6,
+    partitions::a_client_that_reaches_only_a_node_with_a_full_disk_goes_through_that: 4,
     partitions::a_client_goes_on_after_a_firewall_has_forgotten_all_connections: 12,
     partitions::no_node_is_blamed_for_its_partners_beyond_a_partition: 12,
     partitions::a_node_that_misses_the_end_gives_up_at_the_pause_limit: 6,

@@ -330,6 +330,16 @@ pub fn a_client_that_reaches_only_one_node_goes_through_that() -> Script {
 }
 
 /// The client has two connections to each node, and too little patience to wait out one after another.
+pub fn a_client_that_reaches_only_a_node_with_a_full_disk_goes_through_that() -> Script {
+    let mut job = Script::new(&[0, 1, 2, 3]);
+    job.afflict([0], Some(crate::disk::Ailment::Full));
+    job.start_all();
+    job.await_status("the others go on", |it| Script::members_of(it) == [1, 2, 3]);
+    job.trouble(vec![Trouble::Firewall(vec![4], vec![1, 2, 3])]);
+    job.save_half();
+    job.abandon()
+}
+
 pub fn a_client_goes_on_after_a_firewall_has_forgotten_all_connections() -> Script {
     let mut job = Script::large(7);
     job.save_half();
