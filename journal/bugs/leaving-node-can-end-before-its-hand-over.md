@@ -24,8 +24,9 @@ The first version handed over a file that had been edited since the job began, a
 
 Two hosts that named the same file, and left a paused job together, each counted on the other. A leaving node now asks up to 32 others which files they could hand over, and reads those that no host which stays has.
 If none answers, it reads only what no other host has named, so a job that is ended as a whole reads nothing.
+It asks again once any node has taken its batches, since a tester's heir was out of reach just for the first question.
 
-**Test.** `two_hosts_that_alone_have_a_file_hand_it_over_without_a_team`.
+**Test.** `two_hosts_that_alone_have_a_file_hand_it_over_without_a_team` and `two_hosts_that_alone_have_a_file_hand_it_over_to_an_heir_that_is_late`.
 
 **Cost.** Such a node waits up to 2 s for silent ones. Where each host has a copy of its own, only the first can be handed over without a team. That one is then read though other copies stay.
 

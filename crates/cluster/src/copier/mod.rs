@@ -150,8 +150,10 @@ impl Copier {
     /// host has. It gives up at the `deadline`, which it puts off while it advances.
     pub async fn hand_over(&self, node: Arc<NodeContext>, mut deadline: Instant) {
         let Some(manifest) = self.follower.manifest.latest() else { return };
-        let files = self.files_to_hand_over(&node, &manifest).await;
-        let (store, mut reading) = (&self.follower.store, pin!(self.read_own_files(node, manifest, files)));
+        let (store, unread) =
+            (&self.follower.store, own_files::unread(&node, &self.follower.progress.report(), &manifest));
+        let (files, mut doubted) = self.files_to_hand_over(&manifest, unread).await;
+        let mut reading = pin!(self.read_own_files(node.clone(), manifest.clone(), files));
         let (mut goal, mut has_read, mut has_verified, mut activity) = (Goal::HandedOver, false, false, None);
         // On a link that is full, every answer may take longer than a dead node is waited for.
         let mut delay = Duration::ZERO;
@@ -159,6 +161,15 @@ impl Copier {
             has_read = has_read || reading.as_mut().now_or_never().is_some();
             let more_time = delay.min(deadline - (Instant::now() + LEAST_LINK_TIMEOUT / 2));
             let round = self.copy(std::mem::replace(&mut goal, Goal::HandedOver), more_time).await;
+            // A node that takes batches may not have been there for the first question.
+            if has_read && !doubted.is_empty() && matches!(round, Round::Advanced | Round::Done) {
+                let files;
+                (files, doubted) = self.files_to_hand_over(&manifest, doubted).await;
+                if !files.is_empty() {
+                    reading.set(self.read_own_files(node.clone(), manifest.clone(), files));
+                    (has_read, activity) = (false, None);
+                }
+            }
             let before = activity.replace(store.activity());
             let has_read_on = !has_read && (before.is_none() || before != activity && round == Round::Done);
             if round == Round::Advanced || has_read_on {
@@ -178,12 +189,11 @@ impl Copier {
         }
     }
 
-    /// The files that this leaving node may have to read, since no other host that stays could hand them over.
-    ///
-    /// Others that have named them may be leaving too, or be dead. They are counted on only if no node answers at all.
-    async fn files_to_hand_over(&self, node: &NodeContext, manifest: &JobManifest) -> Vec<Source> {
-        let mut files = own_files::unread(node, &self.follower.progress.report(), manifest);
-        let is_named_elsewhere = |file: &Source| own_files::is_named_elsewhere(&node.config, manifest, file);
+    /// Gives those of these files that this leaving node must read, since no other host that stays could hand them over. If no node
+    /// answers at all, it gives apart those that another host has named too. A job that is ended as a whole need not read them.
+    async fn files_to_hand_over(&self, manifest: &JobManifest, mut files: Vec<Source>) -> (Vec<Source>, Vec<Source>) {
+        let config = &self.follower.config;
+        let is_named_elsewhere = |file: &Source| own_files::is_named_elsewhere(config, manifest, file);
         let (rpc, mut answered) = (self.follower.rpc.unconnected(), 0);
         let question = Request::Spare { job: manifest.job, request: SpareRequest::Files };
         let mut asked = self.nodes_to_ask(manifest);
@@ -194,14 +204,13 @@ impl Copier {
             && let Some(answer) = answers.next().await
         {
             if let Ok(Response::FilesAt(location, theirs)) = answer
-                && location.host != node.config.location.host
+                && location.host != config.location.host
             {
                 files.retain(|file| !theirs.contains(&file.id));
                 answered += 1;
             }
         }
-        files.retain(|file| answered > 0 || !is_named_elsewhere(file));
-        files
+        files.into_iter().partition(|file| answered > 0 || !is_named_elsewhere(file))
     }
 
     async fn read_own_files(&self, node: Arc<NodeContext>, manifest: JobManifest, files: Vec<Source>) {

@@ -395,7 +395,8 @@ pub fn a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbea
     job
 }
 
-pub fn two_hosts_that_alone_have_a_file_hand_it_over_without_a_team() -> Script {
+/// Nodes 2 and 3 alone have a file, of which the job has read a part. Only node 4 is left beside them.
+fn paused_with_shared_file() -> Script {
     let mut job = job_of(7, |it| {
         it.add_file(Some(2), it.reads.len() - 10);
         it.cut_into(60);
@@ -407,6 +408,23 @@ pub fn two_hosts_that_alone_have_a_file_hand_it_over_without_a_team() -> Script 
     job.kill([0, 1, 5, 6]);
     job.wait(seconds(3));
     assert!(job.judge().copies().len() < 40);
+    job
+}
+
+pub fn two_hosts_that_alone_have_a_file_hand_it_over_to_an_heir_that_is_late() -> Script {
+    let mut job = paused_with_shared_file();
+    job.partition(&[4]);
+    job.terminate([2, 3]);
+    job.wait(seconds(4));
+    job.heal();
+    job.wait_until("they have left", |job| !job.is_running(2) && !job.is_running(3));
+    job.destroy([2, 3]);
+    job.start_without([0, 1, 5, 6], &[2, 3]);
+    job
+}
+
+pub fn two_hosts_that_alone_have_a_file_hand_it_over_without_a_team() -> Script {
+    let mut job = paused_with_shared_file();
     match pick(&["together", "in turn", "one has crashed"]) {
         "together" => take_away(&mut job, &[2, 3]),
         "in turn" => [2, 3].into_iter().for_each(|node| take_away(&mut job, &[node])),

@@ -64,6 +64,7 @@ scenarios! {
     copies::a_leaving_host_finds_the_one_heir_among_hundreds_that_are_silent: 2,
     copies::a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats: 16,
     copies::a_host_that_leaves_without_a_team_reads_the_rest_of_its_own_file: 8,
+    copies::two_hosts_that_alone_have_a_file_hand_it_over_to_an_heir_that_is_late: 8,
     copies::two_hosts_that_alone_have_a_file_hand_it_over_without_a_team: 12,
     copies::hosts_that_are_left_out_give_the_team_their_batches_of_an_open_stream: 8,
     copies::the_results_of_a_stream_are_made_again_for_a_rack_that_was_away: 4,
