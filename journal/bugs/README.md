@@ -68,6 +68,7 @@ not in this repository, since the tests have taken their place.
 - [A client of a snapshot of OUT fed the original job](client-of-a-snapshot-of-out-feeds-the-original-job.md)
 - [If a name was used again, the next sample's client filled the last job, though it was given another OUT](client-of-another-out-fills-the-last-job-of-its-name.md)
 - [A client that reached only one node found it as a relay too slowly](client-seeks-its-relay-too-slowly.md)
+- [A client that reached only a node with a full disk was not served](client-that-reaches-only-a-full-node-is-not-served.md)
 - [A client that listed only some of the peers acknowledged batches that other reads could displace](client-with-a-short-list-of-peers-acknowledges-unbound-batches.md)
 - [If a name was used again, a client with only a `--state-dir` still filled the last job](client-with-a-state-dir-fills-the-last-job-of-its-name.md)
 - [A client with the `--state-dir` of a job of `srun` found no job](client-with-the-state-dir-of-srun-finds-no-job.md)
@@ -508,6 +509,7 @@ not in this repository, since the tests have taken their place.
 - [Exchanged names made a success delete another job's reads](renamed-job-folder-costs-another-job-its-acknowledged-reads.md)
 - [The same pipe on two hosts still counted twice if their `--batch-size` differed](repeated-pipe-with-another-batch-size-counts-twice.md)
 - [The same pipe on two hosts still counted twice if only one said `--interleaved`](repeated-pipe-with-other-pairing-counts-twice.md)
+- [A first host that was replaced answers on after the stop (open)](replaced-first-host-answers-on-after-the-stop.md)
 - [A node that had been replaced, but lived on, split a job with a stream (open in part)](replaced-node-that-lives-on-splits-the-job.md)
 - [A node that had been replaced failed the job when it woke up](replaced-node-that-wakes-up-fails-the-job.md)
 - [One SIGTERM counted as dozens of losses, and the replacement got no copies](replacement-after-sigterm-never-gets-copies.md)

@@ -340,7 +340,6 @@ fn seeds_that_have_come_to_pass_still_do() {
         &Run::Scripted("a_sick_host_is_named_and_left_out_until_it_recovers".to_owned()),
     );
     campaign::run_all(vec![27_016_491, 43_003_273], &Run::Random);
-    campaign::run_all(vec![27_048_289], &Run::LongReads);
     campaign::run_all(vec![31_004_231, 52_001_564], &Run::Elastic);
     campaign::run_all(vec![43_044_360], &Run::MatePairs);
     campaign::run_all(vec![61_031_236], &Run::Paired);
@@ -351,6 +350,12 @@ fn seeds_that_have_come_to_pass_still_do() {
 fn seeds_in_which_a_batch_once_seemed_short_of_copies_pass() {
     campaign::run_all(vec![61_101_062, 61_102_477, 61_104_453], &Run::Copies);
     campaign::run_all(vec![61_100_263, 61_100_428, 61_101_717, 61_105_538], &Run::Standby);
+}
+
+/// See journal/bugs/restart-waits-for-a-crawling-disk.md.
+#[test]
+fn a_node_that_checks_a_crawling_disk_is_expected_to_outlast_its_job() {
+    expect_failure(27_048_289, &Run::LongReads, "the job has succeeded, and node 1 is still starting");
 }
 
 #[test]

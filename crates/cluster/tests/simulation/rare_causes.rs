@@ -150,7 +150,7 @@ fn a_resumed_job_does_not_wait_for_a_crawling_disk() -> Script {
 fn a_stop_fails_while_a_first_host_that_was_replaced_may_serve_on() -> Script {
     let mut workload = Workload::streamed(&[0, 1]);
     workload.serve();
-    workload.spec.own_inputs = true;
+    (workload.spec.job_name, workload.spec.own_inputs) = (Some("job".to_owned()), true);
     workload.outs().iter().for_each(|out| std::fs::create_dir_all(out).unwrap());
     let mut job = Script::of(workload);
     job.start_all();
