@@ -16,7 +16,7 @@
 
 **How it showed.** One command named both files, and both counted. A first fix only added a warning.
 
-**Fix.** The files of one host are compared too, and refused. `--allow-overlaps` is the way out, since a job that has acknowledged a stream cannot leave a file out any more.
+**Fix.** The files and pipes of one host are compared too, and refused. `--allow-overlaps` is the way out, since a job that has acknowledged a stream cannot leave a file out any more.
 A whole copy on one host still counts, with a warning, as `4d8eec97` documents.
 
 | Other option | Why not |
@@ -25,6 +25,7 @@ A whole copy on one host still counts, with a warning, as `4d8eec97` documents.
 | Leave the part out | A sample of 256 reads does not show that no other read is lost |
 | Refuse whole copies too | Giving a file twice is a known way to lift its k-mers over a threshold |
 
-**Test.** `files_of_one_command_that_share_reads_are_refused_unless_that_is_allowed`, `a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out`.
+**Test.** `files_of_one_command_that_share_reads_are_refused_unless_that_is_allowed`, `a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out`,
+`a_pipe_is_refused_if_it_brings_a_part_of_a_file_and_counts_if_it_brings_a_copy_or_other_reads`.
 
 **Cost.** Every job of several lanes reads its saved batches once more. The refusal comes only once all reads are saved. Raw files beside trimmed ones, which drew a warning, are often refused now.

@@ -10,7 +10,7 @@
 //! | One host, distinct files | They count twice, with a warning |
 //! | Different hosts, different paths | Refused: nothing tells one file mounted in two places from a copy |
 //!
-//! Pipes of `--peers`, BAM and CRAM do not show their first reads beforehand. Ingest compares those once they are saved.
+//! Pipes, BAM and CRAM do not show their first reads beforehand. Ingest compares those once they are saved.
 
 use std::collections::BTreeMap;
 

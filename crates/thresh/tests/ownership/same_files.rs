@@ -346,6 +346,20 @@ fn a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out() {
 }
 
 #[test]
+fn a_pipe_is_refused_if_it_brings_a_part_of_a_file_and_counts_if_it_brings_a_copy_or_other_reads() {
+    let (sandbox, whole) = (Sandbox::new(), reads(1));
+    sandbox.write("all.fq", &whole);
+    let cases = [(&whole[whole.len() / 2..], 1, "would count twice"), (&whole, 0, "a copy"), (&reads(2), 0, "")];
+    for (number, (piped, code, saying)) in cases.into_iter().enumerate() {
+        sandbox.write("piped.fq", piped);
+        let mut command = sandbox.command(&format!("assemble {EXACT} -o out{number} all.fq -"));
+        let output = command.stdin(File::open(sandbox.path("piped.fq")).unwrap()).output().unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.code() == Some(code) && log.contains(saying), "{log}");
+    }
+}
+
+#[test]
 fn files_of_two_hosts_that_end_with_the_same_lane_are_refused() {
     let complaint = Hosts::assemble([1, 2].map(|seed| reads(seed) + &reads(3)).each_ref().map(String::as_bytes));
     assert!(complaint.unwrap_err().contains("would count twice"));

@@ -1,7 +1,7 @@
 //! Finds sources that share reads by their saved batches, where [their first records](crate::duplicates) have not shown it.
 //!
-//! Any source may be [a part of another](super::parts), or have [a stretch in common](super::rows) with it. BAM, CRAM and a pipe of
-//! `--peers` show no first records, and batches have no names, so for those there are two more signs:
+//! Any source may be [a part of another](super::parts), or have [a stretch in common](super::rows) with it. BAM, CRAM and pipes
+//! show no first records, and batches have no names, so for those there are two more signs:
 //!
 //! - One has the very same reads as the other, or as its first or second mates, in any order.
 //! - One has the first reads of the other in a row, anywhere. So it may have been added to, or be several files in one.
@@ -171,12 +171,17 @@ fn couples(sources: &[Source]) -> impl Iterator<Item = Couple<'_>> {
 
 /// What a client submits is compared with no file.
 fn are_compared(couple: Couple) -> bool {
-    let are_files = couple.iter().all(|it| !it.declared.identities.is_empty());
-    couple[0].id != couple[1].id && (are_files || couple.iter().any(|it| it.declared.is_pipe_of_peer()))
+    let are_named = couple.iter().all(|it| !it.declared.identities.is_empty() || is_local_pipe(it));
+    couple[0].id != couple[1].id && (are_named || couple.iter().any(|it| it.declared.is_pipe_of_peer()))
+}
+
+/// Whether it is a pipe of a job that one command runs. Its stream is named by its absolute path.
+fn is_local_pipe(source: &Source) -> bool {
+    source.is_stream() && source.declared.name.starts_with('/') && !source.declared.is_pipe_of_peer()
 }
 
 fn shows_no_start(couple: Couple) -> bool {
-    couple.iter().any(|it| it.declared.is_pipe_of_peer() || it.declared.has_alignments())
+    couple.iter().any(|it| it.is_stream() || it.declared.has_alignments())
 }
 
 fn begin_alike([first, second]: Couple) -> bool {
@@ -185,7 +190,7 @@ fn begin_alike([first, second]: Couple) -> bool {
 
 fn is_of_one_host(couple: Couple) -> bool {
     let [first, second] = couple.map(|it| it.declared.identities.first().map(|file| file.host));
-    first.is_some() && first == second
+    first.is_some() && first == second || couple.into_iter().any(is_local_pipe)
 }
 
 /// Whether one's whole sum is any of the other's, and not 0.
