@@ -10,4 +10,18 @@
 
 **Test.** `the_first_reads_of_a_file_are_taken_from_head_under_pipefail`.
 
-**Cost.** A script that `set -e` ends early at such a pipeline passes for whole.
+**Cost.** A script that `set -e` ends early at such a pipeline passes for whole. Until it ends, its pipe, its `head` and its exit code are those of a script that has no more to do.
+
+## A command that is itself killed
+
+**Found by.** An independent tester of that fix, a model.
+
+**How it showed.** `<(cat reads | tee >(cat > copy))` gave half of the reads with exit 0 when the copy hit a quota.
+
+**Cause.** The shell passes on the SIGPIPE of `tee` as 141 too.
+
+**Fix.** That code is excused only if no command that was seen to write the pipe has failed.
+
+**Test.** `a_command_that_is_killed_by_sigpipe_while_it_writes_the_pipe_has_failed`.
+
+**Cost.** None. A command that starts after the pipe's first bytes is not seen, and its failure then passes for whole.

@@ -28,4 +28,14 @@ The test above, which had asserted the late refusal, runs the job in that memory
 | Always look for the parts | It takes a read for each block of zstd, on every node |
 | Always count 128 MiB for each file | It would refuse jobs that succeed today |
 
-**Cost.** With under about 600 MB for each thread, a job of large zstd files may start later by up to the time that reading them takes. `plan` still goes by the first part.
+**Cost.** With under about 600 MB for each thread, a job of large zstd files starts up to 2 s later. `plan` still goes by the first part.
+
+## A search that outlasted the pause limit
+
+**Found by.** An independent tester of that fix, a model.
+
+**How it showed.** A peer with eight plain files of zstd on a slow mount walked all of their blocks before it joined, and the others exited with 75.
+
+**Fix.** The search ends after 2 s. A long window that it has not reached is refused in mid-job, as [an open bug](started-job-with-a-pipe-stops-for-memory.md).
+
+**Test.** `the_search_for_later_windows_does_not_hold_a_job_up_on_a_slow_disk`.

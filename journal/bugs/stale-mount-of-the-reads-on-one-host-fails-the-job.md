@@ -24,7 +24,7 @@ A peer first looks at its files on another thread. If one is silent for 2 s, it 
 | Go by the path alone | A lane of that host's own would be left out with exit 0 |
 | Have the others take that node for gone | A job of two could not begin, and the host could do none of the work |
 
-**Test.** `peers_outlive_a_mount_that_is_stale_or_hangs_on_one_host_unless_its_reads_may_be_others`, `hosts_agree_only_on_the_same_file_of_the_same_export`. No real file server was tried.
+**Test.** `peers_outlive_a_mount_that_is_stale_or_hangs_on_one_host_unless_its_reads_may_be_others`, `hosts_agree_only_on_the_same_file_of_the_same_export`. An independent tester, a model, then hung a mount of FUSE, and the node hung in resolving its paths, which the test had not frozen. Those steps now skip a file that is known to hang. No real file server was tried.
 
 **Cost.** A peer opens each file once more at its start.
 

@@ -92,7 +92,7 @@ pub fn save(
         let mut extent = Extent { assembly: files[file].assembly, ..Extent::default() };
         let version = || thresh_reads::Stamp::of(path).ok();
         let before = version();
-        let _window = team.pool().reserve(longest_window_bytes(path, &|| ()) as usize)?;
+        let _window = team.pool().reserve(longest_window_bytes(path, &|| true) as usize)?;
         let read = for_each_fasta_batch(path, batch_letters.clamp(1, MOST_LETTERS), |labels, batch| {
             let ordinal = extent.batches;
             extent.batches += 1;

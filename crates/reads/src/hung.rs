@@ -14,8 +14,12 @@ pub fn set_hung(paths: BTreeSet<PathBuf>) {
     *PATHS.write() = paths;
 }
 
+/// Whether nothing may ask the system about this path, or about any folder on it.
+pub fn is_hung(path: &Path) -> bool {
+    PATHS.read().contains(path)
+}
+
 /// Like [`Path::metadata`], unless the file is [known to hang](set_hung).
 pub fn look_at(path: &Path) -> io::Result<Metadata> {
-    let hangs = PATHS.read().contains(path);
-    if hangs { Err(io::Error::new(ErrorKind::TimedOut, "it does not answer")) } else { path.metadata() }
+    if is_hung(path) { Err(io::Error::new(ErrorKind::TimedOut, "it does not answer")) } else { path.metadata() }
 }

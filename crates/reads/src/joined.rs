@@ -7,12 +7,14 @@ use std::path::Path;
 use crate::compression::{Codec, long_window_of};
 
 /// The memory that is needed to read a file of which any part was compressed with a long window, as by `zstd --long`. It is 0 for
-/// any other, and for one that cannot be read. zstd takes one short read for each block, and `on_read` is called before each.
-pub fn longest_window_bytes(path: &Path, on_read: &dyn Fn()) -> u64 {
-    on_read();
+/// any other, and for one that cannot be read. zstd takes one short read for each block, and the search ends once `may_read` says no.
+pub fn longest_window_bytes(path: &Path, may_read: &dyn Fn() -> bool) -> u64 {
+    if !may_read() {
+        return 0;
+    }
     let Some(size) = crate::look_at(path).ok().filter(|it| it.is_file()).map(|it| it.len()) else { return 0 };
     let Ok(file) = thresh_files::open_input(path) else { return 0 };
-    let file = Joined { file, on_read };
+    let file = Joined { file, may_read };
     let window_at = |start| long_window_of(&file.head_at(start));
     let longest = match Codec::detect(&file.head_at(0)) {
         Codec::Zstd => std::iter::successors(Some(0), |&start| file.end_of_zstd_frame(start)).map(window_at).max(),
@@ -26,7 +28,7 @@ pub fn longest_window_bytes(path: &Path, on_read: &dyn Fn()) -> u64 {
 
 struct Joined<'a> {
     file: File,
-    on_read: &'a dyn Fn(),
+    may_read: &'a dyn Fn() -> bool,
 }
 
 impl Joined<'_> {
@@ -36,7 +38,7 @@ impl Joined<'_> {
     }
 
     fn bytes_at(&self, offset: u64, bytes: &mut [u8]) -> Option<()> {
-        (self.on_read)();
+        (self.may_read)().then_some(())?;
         self.file.read_exact_at(bytes, offset).ok()
     }
 
@@ -93,7 +95,7 @@ mod tests {
         let (mut rng, file) = (fastrand::Rng::with_seed(1), tempfile::NamedTempFile::new().unwrap());
         let longest = |bytes: &[u8]| {
             file.as_file().write_all_at(bytes, 0).and_then(|()| file.as_file().set_len(bytes.len() as u64)).unwrap();
-            longest_window_bytes(file.path(), &|| ())
+            longest_window_bytes(file.path(), &|| true)
         };
         for long in 0..4 {
             let mut stream = |part| {

@@ -73,7 +73,7 @@ pub use fasta::{Labels, first_lengths, for_each_fasta_batch};
 pub use file_names::{is_named_like_orphans, mate_file_names, numbered_file_names};
 pub use glued::{Glued, JointSample};
 pub use gzip::PARALLEL_GZIP_THREADS;
-pub use hung::{look_at, set_hung};
+pub use hung::{is_hung, look_at, set_hung};
 pub use index_reads::{LONGEST_INDEX, is_index};
 pub use input::{Input, Scratch};
 pub use joined::longest_window_bytes;

@@ -19,14 +19,20 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 const TIME_TO_EXIT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
 /// The same for a program that has started this one, and so is likely to be waiting for it.
 const ANCESTORS_TIME_TO_EXIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
-/// Under `pipefail`, a shell exits with this if a program such as `head` has had enough of the one before it.
+/// Under `pipefail`, a shell exits with this if a program such as `head` has had enough of the one before it. That is no failure
+/// if the program that wrote the pipe has succeeded.
 const CODE_OF_ENOUGH: i32 = 128 + libc::SIGPIPE;
 /// The numbers of two fields of `/proc/PID/stat`.
 const PARENT: usize = 4;
 const EXIT_STATUS: usize = 52;
 
-/// The processes that write to a pipe, but for those whose parents do too. A shell answers for its commands.
-pub(crate) struct Writers(Vec<Writer>);
+/// The processes that write to a pipe.
+#[derive(Default)]
+pub(crate) struct Writers {
+    /// Those whose parents do not. A shell answers for its commands.
+    topmost: Vec<Writer>,
+    commands: Vec<Writer>,
+}
 
 struct Writer {
     pid: i32,
@@ -37,26 +43,31 @@ struct Writer {
 impl Writers {
     /// Waits until a pipe has bytes or has ended, and looks who has it open. The writer of a short text may be seen only before that.
     pub fn of(pipe: &File) -> Self {
-        let before = Self::at_present(pipe);
+        // A command that is only starting may still have the pipe, though it will write to another.
+        let before = Self { commands: Vec::new(), ..Self::at_present(pipe) };
         await_readable(pipe, None);
-        Some(Self::at_present(pipe)).filter(|it| !it.0.is_empty()).unwrap_or(before)
+        Some(Self::at_present(pipe)).filter(|it| !it.topmost.is_empty()).unwrap_or(before)
     }
 
     fn at_present(pipe: &File) -> Self {
-        let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self(Vec::new()) };
+        let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self::default() };
         let parents = BTreeMap::from_iter(writers_of(&target).map(|pid| (pid, field(pid, PARENT))));
         heed_inputs_of(parents.keys().copied().collect());
-        let topmost = parents.iter().filter(|(_, parent)| parent.is_none_or(|it| !parents.contains_key(&it)));
-        Self(topmost.filter_map(|(&pid, _)| Writer::watch(pid)).collect())
+        let (topmost, commands) = parents.keys().filter_map(|&pid| Writer::watch(pid)).partition(|writer| {
+            parents[&writer.pid].is_none_or(|parent| !parents.contains_key(&parent))
+        });
+        Self { topmost, commands }
     }
 
     /// Fails if all have failed, once the pipe has ended. Beside a sound one, another may only have kept the pipe open until it was killed.
     pub fn ensure_success(&mut self) -> io::Result<()> {
-        let is_failure = |status: &ExitStatus| !matches!(status.code(), Some(0 | CODE_OF_ENOUGH));
-        let failures = self.0.iter().map(|writer| Some((&writer.name, writer.end().filter(is_failure)?)));
+        let have_commands_succeeded = || self.commands.iter().all(|it| it.end().is_none_or(|it| it.success()));
+        let is_failure =
+            |status: &ExitStatus| !(status.success() || status.code() == Some(CODE_OF_ENOUGH) && have_commands_succeeded());
+        let failures = self.topmost.iter().map(|writer| Some((&writer.name, writer.end().filter(is_failure)?)));
         let Some((name, status)) = failures.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
             // The end may be read again, and is then not waited for.
-            self.0.clear();
+            *self = Self::default();
             return Ok(());
         };
         let complaint = format!(

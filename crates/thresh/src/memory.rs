@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use thresh_cluster::{Config, Observer, SourceKind};
 
@@ -32,6 +33,8 @@ const MEMORY_PER_WARMED_BYTE: u64 = 2;
 /// A node with less than this many times its least possible memory is *short*. It cannot afford huge pages that are only
 /// partly in use.
 const HUGE_PAGE_SLACK: u64 = 3;
+/// The search for later windows ends after this long, since the other nodes are waiting.
+const TIME_FOR_WINDOWS: Duration = Duration::from_secs(2);
 
 /// Whether huge pages are off only because of [`postpone_huge_pages`].
 static ARE_HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
@@ -98,8 +101,9 @@ pub fn limit_reading(config: &Config) {
 pub fn count_later_windows(config: &mut Config) -> bool {
     let [_, for_file] = spare_for_decoders(config);
     let is_short = for_file < thresh_reads::LONGEST_ZSTD_WINDOW_BYTES;
+    let end = Some(Instant::now() + TIME_FOR_WINDOWS);
     for input in config.inputs.iter_mut().filter(|it| is_short && it.kind != SourceKind::Stream) {
-        let bytes = input.files().files().map(|path| longest_window_bytes(path.as_ref())).sum();
+        let bytes = input.files().files().map(|path| longest_window_bytes(path.as_ref(), end)).sum();
         if let SourceKind::File(facts) = &mut input.kind {
             facts.long_window_bytes = facts.long_window_bytes.max(bytes);
         }
@@ -107,10 +111,13 @@ pub fn count_later_windows(config: &mut Config) -> bool {
     is_short
 }
 
-/// See [`thresh_reads::longest_window_bytes`]. Each of its reads gets the time of a look.
-pub fn longest_window_bytes(path: &Path) -> u64 {
+/// See [`thresh_reads::longest_window_bytes`]. Each of its reads gets the time of a look, and none begins after the `end`.
+pub fn longest_window_bytes(path: &Path, end: Option<Instant>) -> u64 {
     let look = Cell::new(None);
-    thresh_reads::longest_window_bytes(path, &|| look.set(Look::at_input(path)))
+    thresh_reads::longest_window_bytes(path, &|| {
+ look.set(Look::at_input(path));
+ end.is_none_or(|end| Instant::now() < end)
+ })
 }
 
 /// What the decoder of each pipe, and that of each file, may take beyond the least memory.

@@ -101,7 +101,7 @@ impl Resources {
         let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
         let assemblies = || config.spec.task.evaluated().iter();
         let letters = assemblies().map(|it| likely_letters(it)).sum();
-        let windows = assemblies().map(|it| longest_window_bytes(it)).sum();
+        let windows = assemblies().map(|it| longest_window_bytes(it, None)).sum();
         let share = self.memory.saturating_sub(pipes.bytes()) / self.nodes as u64;
         config.threads = self.threads.div_ceil(self.nodes);
         let mut are_windows_counted = false;

@@ -326,7 +326,8 @@ fn ensure_none_in_state(inputs: &[Declared], out: &Path) -> Result<()> {
     ensure!(!is_marked(out), "{} is a node's state folder; choose another OUT", out.display());
     let files =
         inputs.iter().filter(|input| matches!(input.kind, SourceKind::File(_))).flat_map(|it| it.files().into_files());
-    let folders = files.filter_map(|path| Some(Path::new(path).canonicalize().ok()?.parent()?.to_owned()));
+    let files = files.map(Path::new).filter(|path| !thresh_reads::is_hung(path));
+    let folders = files.filter_map(|path| Some(path.canonicalize().ok()?.parent()?.to_owned()));
     for folder in folders.collect::<BTreeSet<_>>() {
         ensure!(!is_marked(&folder), "{} is a node's state folder; move the reads out of it", folder.display());
     }

@@ -478,6 +478,17 @@ fn a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_for_rea
     assert!(evaluation("joined.zst") >= evaluation("long.zst"));
 }
 
+#[test]
+fn the_search_for_later_windows_does_not_hold_a_job_up_on_a_slow_disk() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    sandbox.write("slow.zst", zstd::encode_all(sandbox.read("0.fq").as_bytes(), 1).unwrap().repeat(1000));
+    let mut command = sandbox.command(&format!("assemble {UNITIGS} -o out --nodes 1 -t 1 --memory 100M slow.zst"));
+    sandbox.watch_syncs(&mut command).env("SLOW_SEEKS", "slow.zst").env("SEEN", sandbox.path("seen"));
+    assert!(command.status().unwrap().success());
+    assert!((1..=250).contains(&sandbox.read("seen").matches("seek").count()));
+}
+
 /// Writes `reads.cram`, with so many reads of the first sequence of `genome.fa`. That has some more, of one length.
 fn write_cram(sandbox: &Sandbox, reads: usize, [sequences, length]: [usize; 2], options: &str) {
     let first = random_letters(&mut fastrand::Rng::with_seed(1), 50_150);

@@ -66,6 +66,20 @@ fn the_first_reads_of_a_file_are_taken_from_head_under_pipefail() {
     assert_eq!(sandbox.json("out/run.json")["reads"], 2000);
 }
 
+/// The shell exits with the same code as after `head`.
+#[test]
+fn a_command_that_is_killed_by_sigpipe_while_it_writes_the_pipe_has_failed() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(8000));
+    let script = "exec bash -c '(cat reads.fq; kill -PIPE $BASHPID); exit $?'";
+    let output = run_after(&sandbox, script, &format!("{COUNT} -o out -"));
+    let log = String::from_utf8(output.stderr).unwrap();
+    // Before Linux 6.15, nothing tells how a process has ended once its parent has collected it.
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version = Vec::from_iter(release.split(['.', '-']).take(2).map(|it| it.parse::<u32>().unwrap()));
+    assert!(log.contains("has failed") || version[..] < [6, 15][..], "{log}");
+}
+
 /// Nobody collects the writer meanwhile, so any version of Linux tells how it has ended.
 #[test]
 fn a_writer_that_has_started_thresh_and_fails_just_after_closing_the_pipe_is_noticed() {

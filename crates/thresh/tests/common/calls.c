@@ -11,6 +11,7 @@
 //   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
 //   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
+//   SLOW_SEEKS  each tiny read of a file whose path contains this takes 10 ms, and appends `seek` to SEEN
 //   UNREADABLE  no read at an offset succeeds in the file with this path
 //   NO_LOOKS    every look at a path that contains this fails, as on a stale mount
 //   READS_HANG  if this is set too, no read of that file ever returns
@@ -71,6 +72,11 @@ static void hang_if_frozen(int file, const char *path) {
     const char *part = getenv("FROZEN");
     if (!has_in_path(file, part) && !(part && path && strstr(path, part))) return;
     while (access(getenv("FROZEN_WHILE"), F_OK) == 0) usleep(100000);
+}
+
+char *realpath(const char *path, char *resolved) {
+    hang_if_frozen(-1, path);
+    return REAL(realpath)(path, resolved);
 }
 
 static int note_sync(int file, int result) {
@@ -190,6 +196,7 @@ DIR *opendir(const char *path) {
 ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
     struct stat named, found;
     if (getenv("SEEN") && fcntl(file, F_GETFL) & O_DIRECT) append("SEEN", "direct");
+    if (count <= 4 && has_in_path(file, getenv("SLOW_SEEKS"))) append("SEEN", "seek"), usleep(10000);
     const char *path = getenv("UNREADABLE");
     int is_named = path && stat(path, &named) == 0 && fstat(file, &found) == 0 && named.st_ino == found.st_ino;
     if (!is_named) return REAL(pread64)(file, bytes, count, offset);
