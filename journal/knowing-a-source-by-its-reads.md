@@ -24,10 +24,11 @@ Two joined files may share one lane, and neither be a part of the other. Shared 
 About 4,096 [rows](../crates/cluster/src/job/ingest/rows.rs) of a job are chosen by a hash of their content, so two sources choose the same ones in a common stretch, and one pass finds them.
 Rows from fixed places of each source would need a second pass, and a search at every read.
 
-Deep lanes of a tiny genome can look alike too, if each was sorted by position and had every duplicate removed. `--allow-overlaps` counts those.
+The order must be by chance. An independent tester, a model, had the first version refuse two sorted lanes without duplicates, whose plastid had one read at each place, and the genes of two haplotypes.
+So a row counts only if its reads have at most 301 bases, and none begins within another: `lanes_with_a_read_at_each_place_and_the_genes_of_two_haplotypes_are_not_taken_to_share_reads`.
 
 ## What stays unseen
 
-- A common stretch of under about a 400th of the job's reads, and one in another order, unless it is all of one source.
+- A common stretch of under about a 400th of the job's reads, one of longer reads, and one in another order, unless it is all of one source.
 - A part of under 64 reads, one whose reads were trimmed, and one of a lane that has nearly every read several times.
 - [A differing copy whose host dies](bugs/differing-copy-passes-if-its-host-is-lost.md) before it is compared.

@@ -53,17 +53,19 @@ impl Writers {
         let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self::default() };
         let parents = BTreeMap::from_iter(writers_of(&target).map(|pid| (pid, field(pid, PARENT))));
         heed_inputs_of(parents.keys().copied().collect());
-        let (topmost, commands) = parents.keys().filter_map(|&pid| Writer::watch(pid)).partition(|writer| {
-            parents[&writer.pid].is_none_or(|parent| !parents.contains_key(&parent))
-        });
+        let (topmost, commands) = parents
+            .keys()
+            .filter_map(|&pid| Writer::watch(pid))
+            .partition(|writer| parents[&writer.pid].is_none_or(|parent| !parents.contains_key(&parent)));
         Self { topmost, commands }
     }
 
     /// Fails if all have failed, once the pipe has ended. Beside a sound one, another may only have kept the pipe open until it was killed.
     pub fn ensure_success(&mut self) -> io::Result<()> {
         let have_commands_succeeded = || self.commands.iter().all(|it| it.end().is_none_or(|it| it.success()));
-        let is_failure =
-            |status: &ExitStatus| !(status.success() || status.code() == Some(CODE_OF_ENOUGH) && have_commands_succeeded());
+        let is_failure = |status: &ExitStatus| {
+            !(status.success() || status.code() == Some(CODE_OF_ENOUGH) && have_commands_succeeded())
+        };
         let failures = self.topmost.iter().map(|writer| Some((&writer.name, writer.end().filter(is_failure)?)));
         let Some((name, status)) = failures.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
             // The end may be read again, and is then not waited for.

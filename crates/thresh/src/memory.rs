@@ -115,9 +115,9 @@ pub fn count_later_windows(config: &mut Config) -> bool {
 pub fn longest_window_bytes(path: &Path, end: Option<Instant>) -> u64 {
     let look = Cell::new(None);
     thresh_reads::longest_window_bytes(path, &|| {
- look.set(Look::at_input(path));
- end.is_none_or(|end| Instant::now() < end)
- })
+        look.set(Look::at_input(path));
+        end.is_none_or(|end| Instant::now() < end)
+    })
 }
 
 /// What the decoder of each pipe, and that of each file, may take beyond the least memory.

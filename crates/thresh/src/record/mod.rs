@@ -178,7 +178,8 @@ fn digest(value: &dyn std::fmt::Debug) -> u64 {
 /// A digest of the place and the target of each of this user's links on these paths. The site's may differ between hosts.
 fn links_to<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> BTreeSet<u64> {
     let is_own = |it: &&Path| it.symlink_metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
-    let places = BTreeSet::from_iter(paths.into_iter().filter(|it| !thresh_reads::is_hung(it)).flat_map(|it| it.ancestors()));
+    let places =
+        BTreeSet::from_iter(paths.into_iter().filter(|it| !thresh_reads::is_hung(it)).flat_map(|it| it.ancestors()));
     places.into_iter().filter(is_own).filter_map(|it| Some(digest(&(it, it.read_link().ok()?)))).collect()
 }
 

@@ -471,7 +471,7 @@ fn a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_for_rea
     sandbox.run(&format!("{job} --memory {}M", least(&job)));
     assert!(peaks(&sandbox)[0] <= least(&job) << 20, "{:?}", peaks(&sandbox));
     sandbox.run(&format!("{job} --memory {}M", least(&job) + 200));
-    let mut beside_a_pipe = sandbox.command(&format!("{job} --memory 1G -"));
+    let mut beside_a_pipe = sandbox.command(&format!("{job} --memory 1G --allow-overlaps -"));
     assert!(beside_a_pipe.stdin(fs::File::open(sandbox.path("0.fq")).unwrap()).status().unwrap().success());
 
     let evaluation = |name| least(&format!("evaluate --assembly {name} -o judged -k 21 --nodes 1 --threads 1 0.fq"));

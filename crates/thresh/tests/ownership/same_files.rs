@@ -360,6 +360,21 @@ fn a_pipe_is_refused_if_it_brings_a_part_of_a_file_and_counts_if_it_brings_a_cop
 }
 
 #[test]
+fn lanes_with_a_read_at_each_place_and_the_genes_of_two_haplotypes_are_not_taken_to_share_reads() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    let common = random_letters(&mut rng, 40_000);
+    for (length, step) in [(100, 1), (1000, 1000)] {
+        for name in ["a.fa", "b.fa"] {
+            let own = random_letters(&mut rng, 400 * step + length);
+            let genome = own + &common[..40 * step + 2 * (1000 - length)];
+            let record = |at| format!(">r\n{}\n", &genome[at..][..length]);
+            sandbox.write(name, String::from_iter((0..genome.len() - length).step_by(step).map(record)));
+        }
+        sandbox.run(&format!("assemble {EXACT} -o out{step} a.fa b.fa"));
+    }
+}
+
+#[test]
 fn files_of_two_hosts_that_end_with_the_same_lane_are_refused() {
     let complaint = Hosts::assemble([1, 2].map(|seed| reads(seed) + &reads(3)).each_ref().map(String::as_bytes));
     assert!(complaint.unwrap_err().contains("would count twice"));

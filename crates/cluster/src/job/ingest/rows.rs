@@ -1,7 +1,7 @@
 //! Finds two sources that have a stretch of reads in common, as do two files that were each joined with the same lane.
 //!
 //! Rows of consecutive reads are sampled by their content, so both sources give the same ones of a common stretch. One that has a
-//! 400th of the job's reads is missed once in 28,000 times.
+//! 400th of the job's reads is missed once in 28,000 times. Only rows whose order [is by chance](is_by_chance) prove anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +14,8 @@ use crate::source::{Source, SourceId, hash_of};
 
 /// About so many rows of a job are sampled, and as many again of its mates apart.
 const ROWS: u64 = 4096;
+/// Anything longer may be a gene or a contig, and two haplotypes have those in the same order.
+const LONGEST_READ: usize = 301;
 
 pub(super) struct RowSample {
     /// The greatest key of a row that is sampled.
@@ -45,8 +47,9 @@ impl RowSample {
             return;
         }
         let reads: Vec<PackedRead> = batch.packed_reads().collect();
-        let digests = sampled.into_iter().map(|row| hash_of(&Vec::from_iter(row.map(|at| digest_of(reads[at])))));
-        let rows = Vec::from_iter(digests.map(|digest| (digest, source)));
+        let rows =
+            sampled.into_iter().map(|row| Vec::from_iter(row.map(|at| reads[at]))).filter(|row| is_by_chance(row));
+        let rows = Vec::from_iter(rows.map(|row| (hash_of(&Vec::from_iter(row.into_iter().map(digest_of))), source)));
         self.rows.lock().extend(rows);
     }
 
@@ -64,4 +67,12 @@ impl RowSample {
             couples.into_iter().find(|&couple| is_wanted(couple))
         }))
     }
+}
+
+/// Whether these are short reads of which none begins within another. Deep lanes that are sorted by position and have no duplicates
+/// have a read at each place, and so the same rows.
+fn is_by_chance(row: &[PackedRead]) -> bool {
+    let starts = BTreeSet::from_iter(row.iter().map(PackedRead::first_word));
+    let holds_start = |read: &PackedRead| (1..read.len().saturating_sub(31)).any(|at| starts.contains(&read.word(at)));
+    row.iter().all(|read| read.len() <= LONGEST_READ && !holds_start(read))
 }
