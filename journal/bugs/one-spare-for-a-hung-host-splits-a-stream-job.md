@@ -11,3 +11,15 @@
 **Test.** `a_process_that_has_been_replaced_makes_no_majority`, now also with a team that lacks its node.
 
 **Cost.** A host that wakes after it has been replaced breaks no tie, even if its spare is dead.
+
+## With a spare for a second host
+
+Another such tester cut off the spare together with the second host. The hung host woke beside the first, and the second got a spare there. The job split again.
+
+**Cause.** Only one host seemed to have been replaced, since only new processes were taken to stand in for another. The woken one stood in for its own spare.
+
+**Fix.** Any process counts so that is not its node's latest member.
+
+**Test.** `a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead`.
+
+**Cost.** Such a side needs `--gone`.

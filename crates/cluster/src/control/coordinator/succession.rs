@@ -225,14 +225,16 @@ fn is_no_process_elsewhere(roster: &Roster, manifest: &JobManifest) -> bool {
     unaccounted_for(roster).is_empty() && unconfirmed_replacements(roster, manifest).is_empty()
 }
 
-/// The nodes that have new processes, while those that they replace [may only be cut off](Roster::unconfirmed_predecessor).
+/// The nodes whose latest members [may only be cut off](Roster::unconfirmed_predecessor), while others are heard in their place. Those
+/// are new processes, or replaced ones that have woken.
 ///
 /// The processes of a single host cannot acknowledge anything by themselves, so one host may be replaced. But not if they are most of
 /// a team, and another host may have come to them. Any may have that has been replaced after it left, or that the job has never seen.
 pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
     let (spec, job) = (&roster.config.spec, manifest.job);
     let mut new = roster.followers.iter().filter(|(_, it)| it.report.job.is_none()).map(|(&node, _)| node);
-    let replaced = new.clone().filter_map(|node| Some((node, roster.unconfirmed_predecessor(job, node)?.host)));
+    let replaced =
+        roster.followers.keys().filter_map(|&node| Some((node, roster.unconfirmed_predecessor(job, node)?.host)));
     let (nodes, hosts): (Vec<_>, BTreeSet<_>) = replaced.unzip();
     let may_have_come = |node| {
         roster.predecessor_elsewhere(job, node).is_some_and(|it| !hosts.contains(&it.host))

@@ -97,6 +97,38 @@ fn a_process_that_has_been_replaced_makes_no_majority() {
     }
 }
 
+/// Node 1 gets a spare. Nodes 1 and 2 win a tie, so they may be going on if the spare of node 2 is not heard.
+#[test]
+fn a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead() {
+    let hear_at = |leader: &mut Leader, host: &str, (node, incarnation, report), manifest| {
+        let mut heartbeat =
+            Heartbeat { incarnation, address: format!("{host}:1"), ..leader.heartbeat_of(node, report, manifest) };
+        heartbeat.hello.iter_mut().for_each(|hello| hello.location.host = host.to_owned());
+        let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).unwrap();
+        leader.carry_out(effects);
+        leader.now += Duration::from_millis(250);
+        leader.on(Event::Tick);
+    };
+    for is_spare_heard in [false, true] {
+        let mut leader = Leader::with_stream();
+        let old = leader.awaiting();
+        leader.on(Event::Gone(2));
+        [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+        hear_at(&mut leader, "spare2", (2, 7, Report::default()), None);
+        assert_eq!(leader.team().1, [0, 1, 2, 3]);
+        let (latest, manifest) = (leader.awaiting(), leader.coordinator.state().manifest.clone());
+        let (host, second) = if is_spare_heard { ("spare2", (2, 7, latest.clone())) } else { ("host2", (2, 2, old)) };
+        let mut other = Leader::new();
+        for _ in 0..2 {
+            hear_at(&mut other, "host0", (0, 0, latest.clone()), Some(manifest.clone()));
+            hear_at(&mut other, "spare1", (1, 8, Report::default()), None);
+            hear_at(&mut other, host, second.clone(), None);
+            hear_at(&mut other, "host3", (3, 3, latest.clone()), None);
+        }
+        assert_eq!(other.view().epoch > latest.epoch, is_spare_heard, "{:?}", other.warnings);
+    }
+}
+
 #[test]
 fn a_process_that_has_been_replaced_does_not_push_out_its_replacement() {
     let mut leader = Leader::with_stream();
