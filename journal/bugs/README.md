@@ -188,7 +188,7 @@ not in this repository, since the tests have taken their place.
 - [With reads in FASTA and a small k, nodes exceeded the least `--memory`](fasta-reads-at-a-small-k-exceed-the-least-memory.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
 - [A job that had waited for lost reads ended with its latest fault as the reason](fault-hides-what-a-paused-job-lacks.md)
-- [Two files that share a later lane counted it twice](files-that-share-a-later-lane-count-it-twice.md)
+- [Two files that share a later lane counted it twice (open in part)](files-that-share-a-later-lane-count-it-twice.md)
 - [A finished OUT gave 75 if one host was new](finished-out-gives-75-if-one-host-is-new.md)
 - [A command gets the stream that another OUT's command has filled](first-command-gets-the-stream-of-another-out.md)
 - [A node that could not read its batches counted as having its state, and its folder was deleted](folder-whose-batches-could-not-be-read-is-still-deleted.md)

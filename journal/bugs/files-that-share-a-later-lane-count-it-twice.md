@@ -1,4 +1,4 @@
-# Two files that share a later lane counted it twice
+# Two files that share a later lane counted it twice (open in part)
 
 **Found by.** An independent tester of the formats, a model.
 
@@ -11,3 +11,6 @@
 **Test.** `files_of_two_hosts_that_end_with_the_same_lane_are_refused`.
 
 **Cost.** A hash for each read, in the pass that looks for parts.
+
+**What is left.** A common lane goes unseen if it is in another order, is of long reads, or has under about a 400th of the job's reads. Batches have no names, and sound lanes of a deep molecule share
+most of their reads too. Rows of long or sorted reads were tried, and refused sound inputs. [The script](../../tests/known/inputs/shuffled-common-lane-counts-twice.py) is expected to fail.
