@@ -55,6 +55,11 @@ impl Mount {
         LOCAL_KINDS.contains(&&*self.kind) || option("addr=").is_some_and(|it| Some(it) == option("clientaddr="))
     }
 
+    /// Whether it is known to lie on a disk of this machine, as opposed to its memory or the layer of a container.
+    pub fn is_own_disk(&self) -> bool {
+        LOCAL_KINDS.contains(&&*self.kind) && !["overlay", "tmpfs"].contains(&&*self.kind)
+    }
+
     /// Whether the system keeps all out but the user who has mounted it, whatever modes it shows.
     pub(crate) fn admits_one_user(&self) -> bool {
         self.kind.starts_with("fuse") && !self.options.split(',').any(|it| it == "allow_other")

@@ -8,6 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use thresh_files::Mount;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Job;
@@ -114,14 +115,19 @@ fn scratch_path(shared: &Path) -> PathBuf {
 /// Makes the folder for the backups of what this host saves in `OUT/state`, or finds the one that it has.
 ///
 /// They are in the scratch space. But one that `is_needed` must outlast the allocation, which the loss of OUT's host ends. So it
-/// goes to [`LASTING`] if that has as much room, unless a `TMPDIR` says where such files belong.
+/// goes to [`LASTING`] if that is on the host's own disk and has as much room, unless a `TMPDIR` says where such files belong.
 pub fn for_backups(shared: &StateDir, is_needed: bool) -> Result<StateDir> {
     let (root, in_scratch) = (scratch_root(), scratch_path(shared.path()).with_extension("backup"));
     let lasting = Path::new(LASTING).join(in_scratch.file_name().expect("it has just been given one"));
     let room = |path: &Path| rustix::fs::statvfs(path).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize));
     let is_by_default = root == Path::new("/tmp") || std::env::var_os("SLURM_TMPDIR").is_some();
     // One disk shows a little less room from one look to the next.
-    let is_better = || is_needed && is_by_default && room(LASTING.as_ref()) >= room(&root) / 10 * 9;
+    let is_better = || {
+        is_needed
+            && is_by_default
+            && Mount::at(LASTING.as_ref()).is_some_and(|it| it.is_own_disk())
+            && room(LASTING.as_ref()) >= room(&root) / 10 * 9
+    };
     let lasts = !in_scratch.exists() && (lasting.exists() || is_better());
     lasts.then(|| private_folder(&lasting).ok()).flatten().map_or_else(|| private_folder(&in_scratch), Ok)
 }

@@ -200,6 +200,18 @@ fn a_host_that_has_run_two_nodes_in_turn_has_one_backup() {
 
 #[test]
 fn acknowledged_reads_outlast_the_host_that_stores_out_and_the_scratch_space_of_their_allocation() {
+    outlast_the_host_that_stores_out("ext4", ["scratch", "lasting/1"]);
+}
+
+#[test]
+fn so_they_do_if_only_the_scratch_space_lasts() {
+    for kind in ["nfs4", "overlay"] {
+        outlast_the_host_that_stores_out(kind, ["lasting", "scratch/1"]);
+    }
+}
+
+/// Each host has a folder in `lasting` as its `/var/tmp`, which is of this kind.
+fn outlast_the_host_that_stores_out(lasting_kind: &str, lost: [&str; 2]) {
     let has_mounts = Command::new("unshare").args(["-rm", "mount", "--bind", "/var/tmp", "/var/tmp"]).status();
     if !has_mounts.is_ok_and(|it| it.success()) {
         return skip_for_want_of("mount namespaces");
@@ -210,8 +222,10 @@ fn acknowledged_reads_outlast_the_host_that_stores_out_and_the_scratch_space_of_
             let [lasting, scratch] = ["lasting", "scratch"].map(|it| sandbox.path(&format!("{it}/{host}")));
             [&lasting, &scratch].iter().for_each(|it| fs::create_dir_all(it).unwrap());
             let (mut host_of, kind) = (Command::new("unshare"), if host == 1 { "ext4" } else { "nfs4" });
+            let kinds = format!("\\| /var/tmp |s/ - / - {lasting_kind} /; t; s/ - / - {kind} /");
             let script = format!(
-                r#"mount --bind "$0" /var/tmp && sed 's/ - / - {kind} /' /proc/self/mountinfo > $0.mounts && MOUNTS=$0.mounts exec "$@""#
+                r#"mount --bind "$0" /var/tmp && mount --bind "$SLURM_TMPDIR" /var/cache &&
+                   sed '{kinds}' /proc/self/mountinfo > $0.mounts && SLURM_TMPDIR=/var/cache MOUNTS=$0.mounts exec "$@""#
             );
             host_of.args(["-rm", "sh", "-c", &script]).arg(lasting);
             host_of.arg(task.get_program()).args(task.get_args()).current_dir(sandbox.path(""));
@@ -226,11 +240,14 @@ fn acknowledged_reads_outlast_the_host_that_stores_out_and_the_scratch_space_of_
     let first = start(0, [1, 2, 3], "");
     sandbox.run("submit -o out --stream early 0.fq");
     drop(first);
-    ["out", "scratch", "lasting/1"].iter().for_each(|it| fs::remove_dir_all(sandbox.path(it)).unwrap());
+    ["out"].iter().chain(&lost).for_each(|it| fs::remove_dir_all(sandbox.path(it)).unwrap());
 
     drop(start(1, [2, 3, 4], ""));
     let logs = sandbox.logs();
-    let named = logs.split_whitespace().find(|it| it.starts_with("/var/tmp/")).expect("no backup is named");
+    let named = logs
+        .split_whitespace()
+        .find(|it| it.starts_with("/var/") && it.contains(".backup"))
+        .expect("no backup is named");
     let job = named.split("/node-").next().unwrap().trim_end_matches([',', ';']);
     let tasks = start(2, [2, 3, 4], &format!("--use-saved-pipes --state-dir {job}"));
     sandbox.run("submit -o out --stream late 1.fq");
