@@ -6,8 +6,8 @@
 
 **Cause.** A task took the lack of an answer for the lack of a folder.
 
-**Fix.** It does without an answer only if OUT has a folder for each node of the job that it records. Otherwise it waits for the pause limit, and exits with 75.
+**Fix.** It does without an answer only if the job that OUT records has folders there: one for each node, if an earlier release has begun it. Otherwise it waits for the pause limit, and exits with 75.
 
 **Test.** `scratch_space_that_hangs_is_not_taken_for_empty_if_the_release_has_saved_reads_there`.
 
-**Cost.** A job of which one task has never started is not resumed beside hung scratch space either.
+**Cost.** An upgraded job is not resumed while that space hangs.

@@ -101,6 +101,10 @@ impl Record {
         Ok(with_checksum(text.strip_suffix('}').expect("a struct is an object")))
     }
 
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.first_results.is_none()
+    }
+
     /// Whether a text fits its checksum, or has none.
     pub fn is_sound(text: &[u8]) -> bool {
         let text = String::from_utf8_lossy(text);

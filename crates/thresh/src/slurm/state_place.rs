@@ -48,7 +48,8 @@ pub fn choose(
             identity.concerns(&it.record)
                 && it.disks.is_some()
                 && is_needed(it)
-                && it.record.nodes.is_none_or(|nodes| it.folders.len() < nodes)
+                && (it.folders.is_empty()
+                    || it.record.is_of_earlier_release() && Some(it.folders.len()) < it.record.nodes)
         };
         let must_answer = Found::all(job, &identity, Some(shared), Scope::AtMost(1))?.iter().any(is_partly_elsewhere);
         let (identity, path) = (identity.clone(), scratch.clone());

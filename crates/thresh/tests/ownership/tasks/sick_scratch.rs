@@ -48,6 +48,20 @@ fn so_does_one_that_has_read_its_earlier_batches_there() {
 }
 
 #[test]
+fn so_does_one_of_which_a_task_has_never_started() {
+    let sandbox = sandbox();
+    let mut tasks = sandbox.tasks(0, &[1, 2, 3], &format!("assemble {OPTIONS} {STREAMS}"));
+    let first = Vec::from_iter(tasks[..2].iter_mut().map(|task| sandbox.spawn(task)));
+    sandbox.wait_for_members("-o out", 2);
+    sandbox.run("submit -o out --stream early 0.fq");
+    drop(first);
+    sandbox.write("frozen", "");
+    let tasks = start(&sandbox, 1);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(tasks), [0; 3]);
+}
+
+#[test]
 fn spills_for_which_the_scratch_space_has_no_room_go_to_out() {
     let sandbox = Sandbox::new();
     let reads = format!("-1 {}", sandbox.simulate("--profile skew --genome-size 3M").join(" -2 "));
