@@ -9,7 +9,7 @@ use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -82,10 +82,16 @@ pub fn has_unknown_link(path: &Path) -> io::Result<bool> {
     walk(path, Aim::Writing).map(|(place, ..)| place.is_behind_unknown_link)
 }
 
-/// Closes the results as if this process had opened the file at this path, if there is one. Another has, and feeds this.
-pub fn heed_indirect_input(path: &Path) {
+/// Closes the results as if this process had opened the file at this path, if there is one and it `is_input` by its first bytes.
+/// Another process has, and feeds this.
+#[expect(clippy::disallowed_methods, reason = "nothing is made of those bytes")]
+pub fn heed_indirect_input(path: &Path, is_input: impl Fn(&[u8]) -> bool) {
     let audience = walk(path, Aim::Reading).map_or(Audience::User, |(_, _, audience)| audience);
-    path.metadata().into_iter().for_each(|found| audience.impose(&found, path));
+    let Some(found) = path.metadata().ok().filter(|it| it.is_file() && audience < Audience::All) else { return };
+    let (mut head, file) = ([0; 8], File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path));
+    if file.and_then(|it| it.read_exact_at(&mut head, 0)).is_ok() && is_input(&head) {
+        audience.impose(&found, path);
+    }
 }
 
 /// The system opens the path, and the file counts only if it is the one that the walk has reached.

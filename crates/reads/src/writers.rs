@@ -11,9 +11,13 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
+
+use crate::compression::Codec;
 
 /// A program may close its output, and then take seconds to exit. One that runs for longer than this has closed it on purpose.
 const TIME_TO_EXIT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
@@ -22,6 +26,8 @@ const ANCESTORS_TIME_TO_EXIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// Under `pipefail`, a shell exits with this if a program such as `head` has had enough of the one before it. That is no failure
 /// if the program that wrote the pipe has succeeded.
 const CODE_OF_ENOUGH: i32 = 128 + libc::SIGPIPE;
+/// Reading waits no longer for the look at the files of the writers, since any of those may be on a filesystem that hangs.
+const TIME_TO_LOOK: Duration = Duration::from_secs(2);
 /// The numbers of two fields of `/proc/PID/stat`.
 const PARENT: usize = 4;
 const EXIT_STATUS: usize = 52;
@@ -52,11 +58,16 @@ impl Writers {
     fn at_present(pipe: &File) -> Self {
         let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self::default() };
         let parents = BTreeMap::from_iter(writers_of(&target).map(|pid| (pid, field(pid, PARENT))));
-        heed_inputs_of(parents.keys().copied().collect());
         let (topmost, commands) = parents
             .keys()
             .filter_map(|&pid| Writer::watch(pid))
             .partition(|writer| parents[&writer.pid].is_none_or(|parent| !parents.contains_key(&parent)));
+        let (pids, (done, looking)) = (parents.keys().copied().collect(), mpsc::channel());
+        std::thread::spawn(move || {
+            heed_inputs_of(pids);
+            done.send(())
+        });
+        let _ = looking.recv_timeout(TIME_TO_LOOK);
         Self { topmost, commands }
     }
 
@@ -117,7 +128,7 @@ fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten()
 }
 
-/// Takes the files that these processes name or read for inputs of this one, and those of all before them in their pipeline.
+/// Takes the reads that these processes name or read for inputs of this one, and those of all before them in their pipeline.
 fn heed_inputs_of(mut pids: Vec<i32>) {
     let mut seen = BTreeSet::from([std::process::id() as i32]);
     while let Some(pid) = pids.pop() {
@@ -126,17 +137,22 @@ fn heed_inputs_of(mut pids: Vec<i32>) {
         }
         let folder = fs::read_link(format!("/proc/{pid}/cwd")).unwrap_or_default();
         let words = thresh_files::read_text(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        words.split('\0').skip(1).for_each(|word| thresh_files::heed_indirect_input(&folder.join(word)));
+        words.split('\0').skip(1).for_each(|word| thresh_files::heed_indirect_input(&folder.join(word), may_be_reads));
         let is_only_read = |link: &fs::DirEntry| link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR == 0);
         let links = entries(format!("/proc/{pid}/fd").as_ref()).filter(is_only_read);
         for target in links.filter_map(|link| fs::read_link(link.path()).ok()) {
             if target.is_absolute() {
-                thresh_files::heed_indirect_input(&target);
+                thresh_files::heed_indirect_input(&target, may_be_reads);
             } else if target.to_string_lossy().starts_with("pipe:") {
                 pids.extend(writers_of(&target));
             }
         }
     }
+}
+
+/// A writer's own script may be private too.
+fn may_be_reads(head: &[u8]) -> bool {
+    Codec::detect(head) != Codec::Plain || [&b"@"[..], b">", b"CRAM", b"NCBI"].iter().any(|it| head.starts_with(it))
 }
 
 fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {

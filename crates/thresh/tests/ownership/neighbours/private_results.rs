@@ -42,6 +42,27 @@ fn private_reads_that_a_neighbour_may_have_renamed_give_private_results() {
 }
 
 #[test]
+fn a_writers_own_script_closes_no_results_and_holds_nothing_up_if_it_hangs() {
+    beside_a_neighbour(PROJECT, |sandbox| {
+        write(sandbox, "many.fq", &sandbox.read("0.fq").repeat(200), USER, 0o644);
+        write(sandbox, "out/feed.sh", "#!/bin/bash\ncat many.fq; exit", USER, 0o700);
+        write(sandbox, "calls.so", "", USER, 0o755);
+        sandbox.write("frozen", "");
+        for (out, frozen) in [("out/a", "nothing"), ("out/b", "feed.sh")] {
+            let mut shell = std::process::Command::new("bash");
+            let script = format!(r#"FROZEN=nothing out/feed.sh | "$0" {ASSEMBLE} -o {out} -"#);
+            shell.args(["-c", &script]).arg(sandbox.command("").get_program()).uid(USER).gid(GROUP);
+            sandbox.watch_syncs(&mut shell).env("FROZEN", frozen).env("FROZEN_WHILE", sandbox.path("frozen"));
+            let library = shell.get_envs().find(|(name, _)| *name == "LD_PRELOAD").unwrap().1.unwrap();
+            sandbox.write("calls.so", fs::read(library).unwrap());
+            shell.env("LD_PRELOAD", sandbox.path("calls.so")).env_remove("SYNCED").current_dir(sandbox.path(""));
+            assert_eq!(crate::common::codes(vec![sandbox.spawn(&mut shell)]), [0]);
+            assert_eq!(rights_of_others(sandbox, out), 0o044);
+        }
+    });
+}
+
+#[test]
 fn they_stay_private_once_the_reads_are_gone_again() {
     beside_a_neighbour(PROJECT, |sandbox| {
         write(sandbox, "out/input.fq", &sandbox.read("0.fq"), USER, 0o600);

@@ -1,0 +1,13 @@
+# The look at the files of a pipe's writers closed public results, or hung
+
+**Found by.** An independent tester of mounts and links, a model. It came of the fix that closes the results of private reads in a pipe.
+
+**How it showed.** The user's own script had the mode 700 in the group's folder, and the results of public reads got 600. And if the script lay on a mount that hung, the job stood still for good.
+
+**Cause.** Every file that a writer named or had open counted as an input, and reading waited for the walk to each.
+
+**Fix.** A file counts only if it begins like reads or like a compressed file. The look has a thread of its own, for which reading waits two seconds at most.
+
+**Test.** `a_writers_own_script_closes_no_results_and_holds_nothing_up_if_it_hangs`.
+
+**Cost.** Files behind one that hangs are not seen, and neither are reads in a format that thresh does not know.
