@@ -8,6 +8,7 @@
 
 **Fix for links.** `ln -sf` succeeds though its target is missing, so that is how staging fails without a word. The record now has the user's links on the paths of the reads. If a path that leads nowhere has another, the command is not the same.
 It is then refused unless a name, a result or `--use-saved-pipes` vouches for it. The site's links do not count, since they may differ between hosts.
+An independent tester of mounts and links, a model, showed that a link behind another was missed at first.
 
 **What no fix can do.** A copy that has failed leaves no such trace. Two histories leave the same disks and the same command. In the other, the user has deleted the file once `status` said `saved`, and resumes after a crash. The manual of `4d8eec97` promises that this works.
 

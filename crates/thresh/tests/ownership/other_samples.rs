@@ -192,9 +192,13 @@ fn a_host_may_collect_the_results_in_a_folder_of_its_own() {
 /// `ln -sf` succeeds though the next sample's file is not there.
 #[test]
 fn an_interrupted_command_does_not_mean_its_saved_reads_once_their_link_points_elsewhere() {
-    for (link, reads, [first, next]) in [("staged.fq", "staged.fq", ["0.fq", "2.fq"]), ("now", "now/0.fq", [".", "s2"])]
-    {
+    for (link, reads, [first, next]) in [
+        ("staged.fq", "staged.fq", ["0.fq", "2.fq"]),
+        ("now", "now/0.fq", [".", "s2"]),
+        ("now", "chained.fq", [".", "s2"]),
+    ] {
         let sandbox = sandbox();
+        std::os::unix::fs::symlink("now/0.fq", sandbox.path("chained.fq")).unwrap();
         let stage = |target| {
             drop(fs::remove_file(sandbox.path(link)));
             std::os::unix::fs::symlink(target, sandbox.path(link)).unwrap();
