@@ -199,6 +199,8 @@ pub struct Config {
     pub means_saved_streams: bool,
     /// Why saved reads must not stand in for a file that is gone, if a result on this host speaks against them.
     pub objection: Option<String>,
+    /// A digest of the path of OUT without its links.
+    pub real_out: u64,
     /// The streams of the results that a peer's command replaces or evaluates, each with all closings of those results.
     pub streams_of_results: BTreeMap<String, Vec<crate::SourceChecksum>>,
     /// The id of the job whose record this node has found, and what that says of its reads.

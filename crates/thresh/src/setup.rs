@@ -75,6 +75,9 @@ pub fn configure(
         out: std::path::absolute(&job.assembly.out)?,
         first_out: FirstOut::of(&job.assembly.out).ok(),
         objection: None,
+        real_out: thresh_cluster::out_digest(
+            &job.assembly.out.canonicalize().unwrap_or_else(|_| job.assembly.out.clone()),
+        ),
         streams_of_results: if cluster.peers.is_some() { Receipt::streams_named_by(job) } else { Default::default() },
         resumed: None,
         force: job.assembly.force,

@@ -427,6 +427,7 @@ impl Follower {
             inputs: inputs.iter().cloned().map(Arc::new).collect(),
             out: self.out(),
             out_path: if self.config.spec.own_inputs { self.config.out.display().to_string() } else { String::new() },
+            real_out: self.config.real_out,
             audience: thresh_files::Audience::of_results(),
             manifest: self.manifest.latest(),
             view: known.view.clone(),

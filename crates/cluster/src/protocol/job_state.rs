@@ -368,6 +368,10 @@ impl JobManifest {
         JobKey::new(self.job, &self.sources)
     }
 
+    pub fn has_had_out(&self, node: usize, digest: u64) -> bool {
+        self.arguments.outs.get(&node).is_some_and(|out| out.digest == digest)
+    }
+
     /// Whether the node has been a member with an OUT that has another digest.
     pub fn has_other_out(&self, node: usize, digest: u64) -> bool {
         self.arguments.outs.get(&node).is_some_and(|out| out.digest != digest)

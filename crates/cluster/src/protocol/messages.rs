@@ -53,6 +53,8 @@ pub(crate) struct Hello {
     pub out: Out,
     /// The absolute path of that, if each node names its own inputs.
     pub out_path: String,
+    /// See [`crate::Config::real_out`].
+    pub real_out: u64,
     /// That which the inputs of its command allow.
     pub audience: thresh_files::Audience,
     /// See [`crate::Config::unconfirmed_streams`].

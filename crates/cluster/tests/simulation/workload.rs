@@ -284,6 +284,7 @@ impl Workload {
             cram_reference: None,
             first_out: None,
             objection: None,
+            real_out: 0,
             streams_of_results: Default::default(),
             resumed: None,
             threads: self.threads,

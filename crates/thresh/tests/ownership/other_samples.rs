@@ -177,11 +177,24 @@ fn a_host_that_is_a_sample_ahead_neither_publishes_the_last_nor_adds_its_reads()
 }
 
 #[test]
+fn a_host_resumes_its_job_with_the_out_that_it_has_had_in_it() {
+    let (sandbox, own) = (sandbox(), ["-o out/a", "-o out/b 0.fq", "-o out/b 0.fq"]);
+    for more in ["--run-id 1", "--force"] {
+        let job = format!("{ASSEMBLE} --job-name s --keep-state --pause-limit 20 {more}");
+        assert_eq!(codes(sandbox.start_peers(&job, &own)), [0; 3]);
+    }
+}
+
+#[test]
 fn a_host_may_collect_the_results_in_a_folder_of_its_own() {
     let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --job-name s"));
+    std::os::unix::fs::symlink("real", sandbox.path("linked"))
+        .and_then(|()| fs::create_dir(sandbox.path("real")))
+        .unwrap();
     for own in [
         ["-o results/s", "-o scratch/s 0.fq", "-o scratch/s 0.fq"],
         ["-o a0", "-o a1 0.fq", "-o a2 0.fq"],
+        ["-o linked/out", "-o real/out 0.fq", "-o real/out 0.fq"],
         ["-o b0 0.fq", "-o b 0.fq", "-o b 0.fq"],
     ] {
         assert_eq!(codes(sandbox.start_peers(&job, &own)), [0; 3], "{own:?}");

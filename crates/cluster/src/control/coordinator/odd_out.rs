@@ -19,7 +19,9 @@ pub(super) fn is_any_in_doubt(roster: &Roster) -> bool {
 /// Why a new process of `--peers` may have been started for another sample, if it may.
 pub(super) fn doubt(roster: &Roster, node: usize) -> Option<String> {
     let (spec, follower, manifest) = (&roster.config.spec, roster.followers.get(&node)?, roster.manifest());
-    let is_known = follower.report.job.is_some() || manifest.arguments.outs.get(&node) == Some(&follower.hello.out);
+    let is_known = follower.report.job.is_some()
+        || follower.has_had_its_out
+        || manifest.has_had_out(node, follower.hello.out.digest);
     let may_be_more = manifest.job == 0 && roster.followers.len() < roster.nodes();
     if !spec.own_inputs || spec.run_id.is_some() || is_known || may_be_more {
         return None;
@@ -27,6 +29,9 @@ pub(super) fn doubt(roster: &Roster, node: usize) -> Option<String> {
     let own = &follower.hello;
     let others = || roster.followers.values().map(|it| &it.hello).filter(|it| it.location.host != own.location.host);
     let (ours, theirs) = odd_name(&own.out_path, others().map(|it| &*it.out_path), &spec.name())?;
+    if others().any(|it| it.real_out == own.real_out) {
+        return None;
+    }
     let names = BTreeSet::from_iter(own.inputs.iter().map(|it| &it.name));
     let shares_input = others().any(|other| other.inputs.iter().any(|it| names.contains(&it.name)));
     (!shares_input && BTreeSet::from_iter(others().map(|it| &it.location.host)).len() > 1).then(|| {

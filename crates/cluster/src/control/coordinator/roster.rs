@@ -28,6 +28,8 @@ pub(super) struct Follower {
     pub hello: Hello,
     /// The job of that manifest.
     pub manifest_job: Option<u64>,
+    /// Whether that manifest has the very OUT for it that it has now.
+    pub has_had_its_out: bool,
     /// See [`JobManifest::is_blank`].
     is_manifest_blank: bool,
     /// Why its inputs do not fit the job, if they do not. It is told at its next heartbeat.
@@ -168,6 +170,7 @@ impl Roster {
         let follower = Follower {
             incarnation,
             address: heartbeat.address.clone(),
+            has_had_its_out: manifest.as_ref().is_some_and(|it| it.has_had_out(node, hello.out.digest)),
             hello,
             manifest_job,
             is_manifest_blank: manifest.as_ref().is_some_and(|it| it.is_blank),
