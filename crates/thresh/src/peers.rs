@@ -76,8 +76,13 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
 
 /// The file of the job's secret, if nothing has to be written in the state folder to get that.
 fn known_secret(job: &Job) -> Option<PathBuf> {
-    let in_state =
-        || Some(StateDir::path_of(job).join(SECRET)).filter(|it| unless_hung(job, || Secret::load(it).is_ok()));
+    // A node without its folder gives up no earlier job, which may be what fills the disk.
+    let may_make_room =
+        || job.assembly.force && existing_state(job).is_some_and(|it| it.folders().is_ok_and(|it| !it.is_empty()));
+    let in_state = || {
+        Some(StateDir::path_of(job).join(SECRET))
+            .filter(|it| unless_hung(job, || Secret::load(it).is_ok() && !may_make_room()))
+    };
     job.cluster.secret_file.clone().or_else(in_state)
 }
 

@@ -212,3 +212,22 @@ fn a_job_of_two_is_not_refused_for_one_full_disk() {
     assert!(sandbox.path("succeeded").exists());
     sandbox.assert_same("out", "expected", "beside a full disk");
 }
+
+#[test]
+fn force_frees_the_disk_of_peers_that_their_last_job_fills() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(2);
+    sandbox.write("many.fq", sandbox.read("0.fq").repeat(500));
+    let (job, peers) = ("assemble -k 21 --min-count 1 --unitigs -t 1", crate::common::peer_addresses(2).join(","));
+    sandbox.run_with_own_mounts(&format!(
+        "mkdir disk && mount -t tmpfs -o size=20m none disk && touch mounted || exit
+         peer() {{ thresh {job} --peers {peers} --job-name s --pause-limit 20 --state-dir disk/state -o out --rank $*; }}
+         peer 0 --keep-state many.fq & peer 1 --keep-state many.fq; wait
+         cat /dev/zero > disk/filler
+         peer 0 --force 1.fq & peer 1 --force 1.fq && touch succeeded; wait"
+    ));
+    if !sandbox.path("mounted").exists() {
+        return crate::common::skip_for_want_of("mount namespaces");
+    }
+    assert!(sandbox.path("succeeded").exists());
+}
