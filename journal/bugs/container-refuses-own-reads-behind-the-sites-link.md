@@ -18,5 +18,6 @@ and no folder above is a group's. To trust all such links would let one in a col
 So the site's link to a private folder of another name is refused, with the real path. And a colleague's link to the site's disk is followed as far as the user spells out the rest.
 Results are then as closed as what was read there, so that the colleague learns nothing: `results_are_as_closed_as_reads_behind_a_link_whose_maker_is_not_known`.
 Nor does `--force` replace a result behind it, unless the receipt shows that this was made by the same path, or of files with the same names: `a_container_replaces_a_result_behind_such_a_link_only_if_it_was_made_by_that_path`.
+Results of `reference` and of earlier releases do not say. They were refused at first, even by their own path, as an independent tester of mounts and links, a model, showed, and are now replaced.
 To refuse every replacement there would refuse each forced run at such a site. A new result can still be written in a folder that the user did not mean.
 [A script](../../tests/known/neighbours/container-takes-a-colleagues-link-for-the-sites.sh) is expected to fail.

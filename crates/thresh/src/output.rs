@@ -141,11 +141,11 @@ fn check(
 }
 
 /// A link whose maker is not known may lead to any result of the user's. So one is replaced only if it has been made by this very
-/// path, or of files with the same names.
+/// path, or of files with the same names. Those of `reference` and of earlier releases do not say, and are replaced too.
 fn ensure_not_misled(assembly: &Assembly) -> Result<()> {
     let folder = &assembly.out;
     let Some((_, request)) = out::held_request(folder)? else { return Ok(()) };
-    if !thresh_files::has_unknown_link(folder)? || request[OUT] == out_term(folder)? {
+    if !thresh_files::has_unknown_link(folder)? || request[OUT].is_null() || request[OUT] == out_term(folder)? {
         return Ok(());
     }
     ensure!(

@@ -161,6 +161,9 @@ fn a_container_replaces_a_result_behind_such_a_link_only_if_it_was_made_by_that_
         for out in ["site/data/user/linked 0.fq", "site/data/user/linked/ 1.fq", "disk/user/linked 0.fq"] {
             count(&format!("-o {out}")).unwrap();
         }
+        for reads in ["0.fq", "1.fq"] {
+            in_container(sandbox, &format!("reference -k 21 --force -o site/data/user/reference {reads}")).unwrap();
+        }
     });
 }
 
