@@ -16,14 +16,14 @@ pub(super) fn is_any_in_doubt(roster: &Roster) -> bool {
         && newcomers.any(|(node, _)| doubt(roster, node).is_some())
 }
 
-/// Why a new process of `--peers` may have been started for another sample, if it may.
+/// Why a new process of `--peers` may have been started for another sample, if it may, and its inputs do not show that already.
 pub(super) fn doubt(roster: &Roster, node: usize) -> Option<String> {
     let (spec, follower, manifest) = (&roster.config.spec, roster.followers.get(&node)?, roster.manifest());
     let is_known = follower.report.job.is_some()
         || follower.has_had_its_out
         || manifest.has_had_out(node, follower.hello.out.digest);
     let may_be_more = manifest.job == 0 && roster.followers.len() < roster.nodes();
-    if !spec.own_inputs || spec.run_id.is_some() || is_known || may_be_more {
+    if !spec.own_inputs || spec.run_id.is_some() || is_known || may_be_more || follower.misfit.is_some() {
         return None;
     }
     let own = &follower.hello;
