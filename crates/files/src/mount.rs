@@ -1,7 +1,6 @@
 //! Says what kind of filesystem a file is on, and where that is.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -30,16 +29,16 @@ pub struct Mount {
 impl Mount {
     /// The one that this file or folder is on, if the system says.
     pub fn at(path: &Path) -> Option<Self> {
-        static BY_DEVICE: Mutex<BTreeMap<u64, Mount>> = Mutex::new(BTreeMap::new());
+        static KNOWN: Mutex<BTreeMap<(u64, String), Mount>> = Mutex::new(BTreeMap::new());
         let file = open_input(path).ok()?;
-        let device = file.metadata().ok()?.dev();
-        let known = BY_DEVICE.lock().get(&device).cloned();
-        known.or_else(|| Self::look_up(&file, device).inspect(|it| drop(BY_DEVICE.lock().insert(device, it.clone()))))
-    }
-
-    fn look_up(file: &File, device: u64) -> Option<Self> {
         let about_file = read_text(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
         let id = about_file.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
+        let key = (file.metadata().ok()?.dev(), id.to_owned());
+        let known = KNOWN.lock().get(&key).cloned();
+        known.or_else(|| Self::look_up(id, key.0).inspect(|it| drop(KNOWN.lock().insert(key, it.clone()))))
+    }
+
+    fn look_up(id: &str, device: u64) -> Option<Self> {
         let mounts = read_text("/proc/self/mountinfo").ok()?;
         Self::parse(mounts.lines().find(|line| line.split(' ').next() == Some(id))?, device)
     }
