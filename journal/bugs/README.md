@@ -332,6 +332,7 @@ not in this repository, since the tests have taken their place.
 - [Long reads make a few false joins (open)](long-reads-make-a-few-false-joins.md)
 - [The long reads of a relative were used](long-reads-of-a-relative-are-now-used.md)
 - [Long reads of another variety give the contigs their structure (open in part)](long-reads-of-another-variety-give-their-structure.md)
+- [The look at the files of a pipe's writers closed public results, or hung](look-at-a-writers-files-closes-results-or-hangs.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)

@@ -80,9 +80,10 @@ fn narrowest() -> Option<(Audience, PathBuf)> {
 }
 
 /// Whether another user is seen to be able to rename something in a folder that they cannot read or enter. The group of one of
-/// this user's need not be that of the folder, which the results may get.
+/// this user's need not be that which shares the folder, and which the results may get.
 pub(crate) fn may_be_renamed_unread(found: &Metadata, admitted: Audience, folder: &Metadata) -> bool {
-    let is_of_other_group = found.uid() == geteuid().as_raw() && found.gid() != folder.gid();
+    let is_of_other_group =
+        found.uid() == geteuid().as_raw() && found.gid() != folder.gid() && folder.mode() & OTHERS_WRITE != 0;
     (admitted == Audience::User || admitted == Audience::Group && is_of_other_group) && lets_others_rename(folder)
 }
 

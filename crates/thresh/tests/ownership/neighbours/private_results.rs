@@ -63,6 +63,18 @@ fn a_writers_own_script_closes_no_results_and_holds_nothing_up_if_it_hangs() {
 }
 
 #[test]
+fn a_folder_of_the_group_below_another_users_closes_no_results() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        make_folder(sandbox, "data", NEIGHBOUR, 0o755);
+        lchown(sandbox.path("data"), None, Some(NEIGHBOUR)).unwrap();
+        make_folder(sandbox, "data/lab", USER, 0o750);
+        write(sandbox, "data/lab/0.fq", &sandbox.read("0.fq"), USER, 0o644);
+        sandbox.run(&format!("{ASSEMBLE} -o data/lab/out data/lab/0.fq"));
+        assert_eq!(rights_of_others(sandbox, "data/lab/out"), 0o044);
+    });
+}
+
+#[test]
 fn they_stay_private_once_the_reads_are_gone_again() {
     beside_a_neighbour(PROJECT, |sandbox| {
         write(sandbox, "out/input.fq", &sandbox.read("0.fq"), USER, 0o600);
