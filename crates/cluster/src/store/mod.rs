@@ -5,6 +5,9 @@
 //!
 //! | Module | What it does |
 //! |---|---|
+//! | `opening` | Finds what earlier processes have saved |
+//! | `reading` | Reads replicas, and mends or drops those that fail |
+//! | `streams` | Keeps bindings, and the lists that close streams |
 //! | [`submit`] | Takes batches from clients, and refuses other reads than those that were acknowledged |
 //! | [`placement`] | Chooses the nodes that hold the further replicas |
 //! | [`replicator`] | Sends those |
@@ -34,13 +37,16 @@ mod first_manifest;
 mod formats;
 pub mod manifest_format;
 mod open_calls;
+mod opening;
 mod parity;
 mod patrol;
 pub mod placement;
 mod proven;
+mod reading;
 pub mod replicator;
 mod segment;
 mod spares;
+mod streams;
 pub mod submit;
 mod syncing;
 #[cfg(test)]
@@ -56,22 +62,19 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use thresh_reads::{Batch, Summary};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use self::segment::{Record, is_damage};
+use self::segment::Record;
 use crate::binding::Bindings;
 use crate::platform::{File, Platform};
 use crate::protocol::Durability;
-use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceChecksum, SourceId};
+use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId};
 
 const SEGMENT_PREFIX: &str = "batches-";
 
 /// Each write that is under way has a thread, which keeps memory of its own for long afterwards. When replicas are restored,
 /// hundreds may come at once.
 const MOST_WRITES: usize = 4;
-
-/// The rest between two tries to read what could not be read at the start.
-const GAP_REST: Duration = Duration::from_secs(1);
 
 /// What is known of a replica without reading it.
 #[derive(Clone)]
@@ -199,32 +202,6 @@ struct State {
 }
 
 impl Store {
-    /// Lists every sound record in the node's folder. It counts its [`Self::activity`] in the number that it is given.
-    pub fn open(platform: Platform, incarnation: u64, activity: Arc<AtomicU64>) -> io::Result<Self> {
-        let mut state = State::default();
-        let mut names = platform.disk.list()?;
-        names.sort();
-        state.dropped = dropped::Dropped::among(&names);
-        for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
-            let file = platform.disk.open(name)?;
-            state.segment_prefixes.extend(name.rsplit_once('-').map(|(prefix, _)| prefix.to_owned()));
-            let gaps =
-                segment::scan(&*file, 0..u64::MAX, &activity, |offset, record| state.take_in(&file, offset, record));
-            if let Some(segment::Gap { reason, .. }) = gaps.first() {
-                tracing::warn!("cannot read all of {name}: {reason}; other copies of its batches will be used");
-            }
-            state.unscanned.extend(gaps.into_iter().map(|gap| (file.clone(), gap)));
-            // The process that wrote the file may have died before it synced.
-            state.note_unsynced(&file);
-            state.add_segment(file);
-        }
-        state.has_had_gaps = state.has_gaps();
-        let (syncing, scrubbing, disk_work) = Default::default();
-        let writing = Arc::new(Semaphore::new(MOST_WRITES));
-        let state = Mutex::new(state);
-        Ok(Self { platform, incarnation, state, syncing, writing, scrubbing, disk_work, activity })
-    }
-
     pub fn is_empty(&self) -> bool {
         self.state.lock().segments.is_empty()
     }
@@ -236,43 +213,6 @@ impl Store {
 
     fn own_prefix(&self) -> String {
         format!("{SEGMENT_PREFIX}{:016x}", self.incarnation)
-    }
-
-    /// Whether parts of segments that may hold bindings have yet to be read.
-    pub fn has_gaps(&self) -> bool {
-        self.state.lock().has_gaps()
-    }
-
-    /// Whether there were no such parts when the store was opened.
-    pub fn was_read_whole(&self) -> bool {
-        !self.state.lock().has_had_gaps
-    }
-
-    /// Tries those parts until they have been read, or an epoch has begun. From then on, only a new epoch lists their records.
-    pub async fn watch_gaps(self: Arc<Self>) {
-        loop {
-            let store = self.clone();
-            let try_again = move || store.scan_gaps(&AtomicU64::default(), |state| !state.has_begun);
-            if !self.platform.scheduler.offload(try_again).await || !self.has_gaps() {
-                return;
-            }
-            sleep(GAP_REST).await;
-        }
-    }
-
-    /// Lists what it finds for as long as that `is_wanted`, and gives whether it still is.
-    fn scan_gaps(&self, activity: &AtomicU64, is_wanted: impl Fn(&State) -> bool) -> bool {
-        let state = || Some(self.state.lock()).filter(|state| is_wanted(state));
-        let (unscanned, mut left) = (state().map(|it| it.unscanned.clone()), Vec::new());
-        for (file, gap) in unscanned.unwrap_or_default() {
-            let gaps = segment::scan(&*file, gap.part, activity, |offset, record| {
-                if let Some(mut state) = state() {
-                    state.take_in(&file, offset, record);
-                }
-            });
-            left.extend(gaps.into_iter().map(|gap| (file.clone(), gap)));
-        }
-        state().map(|mut it| it.unscanned = left).is_some()
     }
 
     /// Rises during work that goes through whole files, which is checking them and syncing them.
@@ -341,83 +281,6 @@ impl Store {
         Ok(is_in_time)
     }
 
-    /// Writes the list with which a client wants to close a stream, and does not sync it. The list binds the whole stream.
-    /// Returns `false` if `epoch`, in which it came, is over.
-    pub fn put_digests(&self, epoch: u64, source: SourceId, digests: Arc<BatchDigests>) -> io::Result<bool> {
-        let (key, bindings) = ((source, digests.checksum()), Bindings::of_closing(&digests, epoch));
-        let is_written = self.state.lock().digest_lists.get(&key).is_some_and(|&(latest, _)| latest == epoch);
-        let mut state = match is_written {
-            true => self.state.lock(),
-            false => self.append(|file, offset| segment::write_of_source(file, offset, epoch, source, &*digests))?.0,
-        };
-        state.note_list(epoch, source, digests);
-        Ok(state.bind(epoch, source, bindings))
-    }
-
-    /// Keeps such a list in memory only.
-    pub fn note_digests(&self, epoch: u64, source: SourceId, digests: Arc<BatchDigests>) {
-        self.state.lock().note_list(epoch, source, digests);
-    }
-
-    /// Writes bindings of a stream, and does not sync them. Returns `false` if `epoch`, in which they came, is over.
-    pub fn put_bindings(&self, epoch: u64, source: SourceId, bindings: Bindings) -> io::Result<bool> {
-        let (mut state, _) =
-            self.append(|file, offset| segment::write_of_source(file, offset, epoch, source, &bindings))?;
-        Ok(state.bind(epoch, source, bindings))
-    }
-
-    /// Keeps bindings in memory only. Returns `false` if `epoch`, in which they came, is over.
-    pub fn note_bindings(&self, epoch: u64, source: SourceId, bindings: Bindings) -> bool {
-        let mut state = self.state.lock();
-        let is_in_time = epoch >= state.fence;
-        if is_in_time {
-            state.noted_bindings.entry(source).or_default().merge(bindings);
-        }
-        is_in_time
-    }
-
-    /// The bindings that have been kept in memory only.
-    pub fn noted_bindings(&self) -> BTreeMap<SourceId, Bindings> {
-        self.state.lock().noted_bindings.clone()
-    }
-
-    /// The bindings that have been written, for each stream that has any.
-    pub fn bindings(&self) -> BTreeMap<SourceId, Bindings> {
-        let state = &mut *self.state.lock();
-        state.found_bindings.sort_by_key(|&(epoch, ..)| epoch);
-        for (_, source, bindings) in std::mem::take(&mut state.found_bindings) {
-            state.bindings.entry(source).or_default().merge(bindings);
-        }
-        state.bindings.clone()
-    }
-
-    /// The epochs of which this process is sure to have every binding that is acknowledged. It has been a member in them, or has
-    /// got all bindings of a process that knew them. This is never saved, since a disk may lose later records.
-    pub fn known_epochs(&self) -> BTreeSet<u64> {
-        self.state.lock().known_epochs.clone()
-    }
-
-    /// Adds `epoch` and those that its team knows, unless it is over, since the team's bindings may then have come too late.
-    pub fn note_known_epochs(&self, epoch: u64, others: BTreeSet<u64>) {
-        let mut state = self.state.lock();
-        if epoch >= state.fence {
-            state.known_epochs.extend(others.into_iter().chain([epoch]));
-        }
-    }
-
-    /// Whether the stream is closed, and its list of digests is here.
-    pub fn has_list_of(&self, stream: &Source) -> bool {
-        stream.closed.is_some_and(|checksum| self.state.lock().digest_lists.contains_key(&(stream.id, checksum)))
-    }
-
-    /// If the stream is closed and its list of digests is here, hides all other versions and returns that list.
-    pub fn select_versions(&self, stream: &Source) -> Option<Arc<BatchDigests>> {
-        let mut state = self.state.lock();
-        let (_, digests) = state.digest_lists.get(&(stream.id, stream.closed?))?.clone();
-        state.selected.insert(stream.id, digests.clone());
-        Some(digests)
-    }
-
     /// Lets `write` add a record at the end of a segment. The caller lists it before it gives up the lock, so that a sync
     /// which finds the segment deleted knows all that was in it.
     fn append(
@@ -444,120 +307,6 @@ impl Store {
         let file = self.platform.disk.open(&format!("{}-{number}", self.own_prefix()))?;
         self.state.lock().add_segment(file.clone());
         Ok((file, 0))
-    }
-
-    /// Reads a batch of a complete source, which has one version under each name, and verifies its checksum.
-    pub fn get(&self, id: BatchId) -> io::Result<Batch> {
-        let mut versions: Vec<Replica> = self.state.lock().visible(id..=id).cloned().collect();
-        if versions.len() > 1 {
-            return Err(io::Error::other(format!("another version of batch {} has arrived", id.ordinal)));
-        }
-        self.read(versions.pop())
-    }
-
-    /// The digest of such a batch.
-    pub fn digest(&self, id: BatchId) -> Option<u64> {
-        let state = self.state.lock();
-        let mut versions = state.visible(id..=id);
-        versions.next().filter(|_| versions.next().is_none()).map(|replica| replica.version.digest)
-    }
-
-    /// Reads one version of a batch, and verifies its checksum.
-    pub fn get_version(&self, version: BatchVersion) -> io::Result<Batch> {
-        let replica = self.state.lock().replicas.get(&(version.id, version.digest)).cloned();
-        self.read(replica)
-    }
-
-    /// The same on a thread that may block.
-    pub async fn fetch(self: &Arc<Self>, version: BatchVersion) -> io::Result<Batch> {
-        let store = self.clone();
-        self.platform.scheduler.offload(move || store.get_version(version)).await
-    }
-
-    fn read(&self, replica: Option<Replica>) -> io::Result<Batch> {
-        let replica = replica.ok_or_else(|| io::Error::other("a saved batch has gone"))?;
-        let _running = self.begin_disk_work();
-        self.read_or_mend(&replica).map_err(|error| {
-            let ordinal = replica.version.id.ordinal;
-            self.forget(replica.version);
-            if is_damage(&error) {
-                self.scrub();
-            } else {
-                self.state.lock().unreadable.push(replica);
-            }
-            io::Error::new(error.kind(), format!("cannot read the saved copy of batch {ordinal}: {error}"))
-        })
-    }
-
-    /// A replica that its parity has mended is written afresh. If that fails, it is mended again at the next reading.
-    fn read_or_mend(&self, replica: &Replica) -> io::Result<Batch> {
-        replica.read().or_else(|error| {
-            let Some(batch) = replica.mend() else { return Err(error) };
-            tracing::warn!(
-                "the saved copy of batch {} has been mended ({error}); check the disk",
-                replica.version.id.ordinal
-            );
-            if let Ok(mut state) = self.write_again(replica, &batch) {
-                state.has_mended_replicas = true;
-            }
-            Ok(batch)
-        })
-    }
-
-    /// Moves a replica to a new record, and does not sync that.
-    fn write_again(&self, old: &Replica, batch: &Batch) -> io::Result<MutexGuard<'_, State>> {
-        let (mut state, place) =
-            self.append(|file, at| segment::write_replica(file, at, old.version, old.is_first, batch))?;
-        if let Some(listed) = state.replicas.get_mut(&old.key()) {
-            (listed.file, listed.offset) = place;
-        }
-        Ok(state)
-    }
-
-    /// Drops every damaged replica from the list. Damage seldom comes alone, and each discovery costs an epoch.
-    fn scrub(&self) {
-        let Some(_alone) = self.scrubbing.try_lock() else { return };
-        let all: Vec<Replica> = self.state.lock().replicas.values().cloned().collect();
-        let damaged = all
-            .iter()
-            .inspect(|_| self.note_activity())
-            .filter(|replica| self.read_or_mend(replica).is_err_and(|error| is_damage(&error)));
-        for replica in damaged {
-            self.forget(replica.version);
-            self.state.lock().has_dropped_replicas = true;
-        }
-    }
-
-    /// Tries again to read the replicas that could not be read, and lists those that now can be, along with the spares.
-    pub fn retry_unreadable(&self) {
-        {
-            let mut state = self.state.lock();
-            (state.has_dropped_replicas, state.has_begun) = (false, true);
-            state.replicas.values_mut().for_each(|replica| replica.is_spare = false);
-        }
-        self.scan_gaps(&self.activity, |_| true);
-        self.list_readable(false);
-    }
-
-    fn list_readable(&self, is_spare: bool) {
-        let unreadable = self.state.lock().unreadable.clone();
-        for replica in unreadable {
-            let (read, mut state) = (self.read_or_mend(&replica), self.state.lock());
-            if read.as_ref().err().is_none_or(is_damage) {
-                state.unreadable.retain(|other| other.key() != replica.key());
-            }
-            if read.is_ok() {
-                self.note_activity();
-                let key = replica.key();
-                state.list(Replica { is_spare, ..replica });
-                state.replicas.entry(key).and_modify(|listed| listed.is_spare &= is_spare);
-            }
-        }
-    }
-
-    /// Drops a replica from the list. It stays on the disk.
-    pub fn forget(&self, version: BatchVersion) {
-        self.state.lock().replicas.remove(&(version.id, version.digest));
     }
 
     /// Whether anything is waiting for this node's disk.
@@ -601,43 +350,8 @@ impl Store {
 }
 
 impl State {
-    /// Lists a record that has been found in a segment.
-    fn take_in(&mut self, file: &Arc<dyn File>, offset: u64, record: Record) {
-        match record {
-            Record::Replica { version, is_first, batch } => {
-                self.list(Replica::new(version, is_first, &batch, (file.clone(), offset)));
-            }
-            Record::Digests { epoch, source, digests } => {
-                self.found_bindings.push((epoch, source, Bindings::of_closing(&digests, epoch)));
-                self.note_list(epoch, source, Arc::new(digests));
-            }
-            Record::Bindings { epoch, source, bindings } => self.found_bindings.push((epoch, source, bindings)),
-            Record::Checksum { epoch, source, checksum } => {
-                self.proven.entry(source).or_default().push((epoch, checksum))
-            }
-        }
-    }
-
     fn takes_batches_of(&self, epoch: u64) -> bool {
         epoch >= self.fence && !self.is_handing_over
-    }
-
-    /// Takes on bindings, unless the epoch in which they came is over. Returns whether it did.
-    fn bind(&mut self, epoch: u64, source: SourceId, bindings: Bindings) -> bool {
-        let is_in_time = epoch >= self.fence;
-        if is_in_time {
-            self.bindings.entry(source).or_default().merge(bindings);
-        }
-        is_in_time
-    }
-
-    fn note_list(&mut self, epoch: u64, source: SourceId, digests: Arc<BatchDigests>) {
-        let (latest, _) = self.digest_lists.entry((source, digests.checksum())).or_insert((epoch, digests));
-        *latest = epoch.max(*latest);
-    }
-
-    fn has_gaps(&self) -> bool {
-        self.unscanned.iter().any(|(_, gap)| !gap.is_batch)
     }
 
     fn list(&mut self, replica: Replica) {

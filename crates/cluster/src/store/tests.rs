@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::*;
 use crate::platform::platform_in;
-use crate::source::{Declared, Pairing, SourceKind};
+use crate::source::{Declared, Pairing, Source, SourceKind};
 
 const ID: BatchId = BatchId { source: 7, ordinal: 0 };
 
