@@ -10,7 +10,7 @@
 The line was first at a twelfth, and another tester, a model, showed that a plant with 92% young repeats then lost its genes at 3x, with no warning.
 That genes adjoin repeats in some reads is no way out: islands of 20 kb give about one such window among the 1,000.
 
-**Test.** `a_trace_of_a_contaminant_leaves_the_threshold_of_deep_reads_as_it_is`. The tester's script holds at 40, 60 and 100x, with 1% and 3%.
+**Test.** `a_trace_of_a_contaminant_leaves_the_threshold_of_deep_reads_as_it_is`. The tester's script holds on nine samples with 3%, at 40 to 100x.
 `the_genes_of_a_thinly_read_plant_of_young_repeats_are_no_trace` has the other side. One case of `a_deep_plastid_does_not_set_the_threshold_of_a_thin_nucleus` was a sample with 1% of thin reads, and so demanded this very bug. Its nucleus is now twice as large.
 
 **Cost.** A contaminant of over 4% still gives the threshold 2, with its warning. Thin genes with under 4% of the reads are lost without one, unless they have twice the solid k-mers.
