@@ -16,6 +16,7 @@ not in this repository, since the tests have taken their place.
 - [The assembly of a named job was judged by the last sample's kept reads](assembly-of-a-named-job-is-judged-by-the-last-samples-reads.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
 - [An attempt on the last host left the state of the job behind](attempt-on-the-last-host-leaves-the-state-behind.md)
+- [Backups went to a `/var/tmp` that did not last](backups-go-to-a-var-tmp-that-does-not-last.md)
 - [A bacterium that is four times as deep at its origin gets half of its size, and is called a mixture](bacterium-that-is-deep-at-its-origin-gets-half-its-size.md)
 - [A bad block in one host's copy fails a job of two](bad-block-in-one-hosts-copy-fails-a-job-of-two.md)
 - [Two bad sectors stopped a job with an open stream for good](bad-sectors-stop-a-job-with-an-open-stream.md)
@@ -199,6 +200,7 @@ not in this repository, since the tests have taken their place.
 - [`--force` deleted the saved reads of two pipes that were gone or empty](force-deletes-saved-pipes-that-are-gone.md)
 - [`--force` deletes the saved reads of a file that has been edited in its middle](force-deletes-the-batches-of-an-edited-file.md)
 - [`--force` deleted the acknowledged batches of another command](force-discards-another-jobs-acknowledged-reads.md)
+- [`--force` no longer freed a peer's disk that the last job filled](force-does-not-free-a-full-disk-of-peers.md)
 - [`--force` replaces what the job reads](force-replaces-the-reference-of-its-own-cram.md)
 - [Under srun, the reads that `--force` had set aside were never found again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md)
 - [`assemble --force` replaced a finished assembly with an earlier sample's](forced-assembly-is-replaced-by-an-earlier-samples.md)
@@ -245,6 +247,7 @@ not in this repository, since the tests have taken their place.
 - [A host without reads published the last sample if two had one name (open in part)](host-without-reads-publishes-the-last-sample-under-one-name.md)
 - [Hosts that are just back from a cut make no majority (open)](hosts-just-back-from-a-cut-make-no-majority.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
+- [Hung scratch space failed a stream job that was wholly in OUT](hung-scratch-space-fails-a-job-that-is-wholly-in-out.md)
 - [A backup could fail a job that would do without it](hung-scratch-space-fails-a-job-that-needs-no-backup.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
 - [One hung task kept a finished job until its time limit](hung-task-keeps-a-finished-job-until-its-time-limit.md)
@@ -292,6 +295,7 @@ not in this repository, since the tests have taken their place.
 - [A job that was resumed with another OUT, and killed while it cleared its state away, left its batches](killed-clearing-of-a-job-with-a-new-out-is-not-finished.md)
 - [A killed node that was slow to end kept its command from resuming](killed-node-that-is-slow-to-end-refuses-the-resume.md)
 - [A job that was killed while it cleared its state away left its batches for good](killed-while-clearing-away-leaves-the-reads-for-good.md)
+- [A lab's results were closed to the lab](labs-results-are-closed-to-the-lab.md)
 - [Large, edited contigs of an old assembly stayed in another host's OUT](large-edited-contigs-stay-on-another-host.md)
 - [A large rack held both copies of files that only it could read](large-rack-holds-both-copies-of-local-files.md)
 - [The last survivor did not finish the job if it had been left out of the team](last-survivor-that-was-left-out-fails.md)
@@ -606,6 +610,7 @@ not in this repository, since the tests have taken their place.
 - [Nanopore BAM with move tables is called damaged, or all but hangs](sound-nanopore-bam-is-called-damaged.md)
 - [A sound node was left out for two others that came back during the check of its links](sound-node-is-blamed-for-nodes-that-return-during-a-check.md)
 - [The sound partner of a sick node was left out](sound-partner-of-a-sick-node-is-left-out.md)
+- [A sound peer was refused for its OUT](sound-peer-is-refused-for-its-out.md)
 - [Spare folders hid acknowledged reads for good, or were not taken](spare-folders-hide-acknowledged-reads-for-good.md)
 - [Spares and one dead host split a job with a stream](spares-and-one-dead-host-split-a-stream-job.md)
 - [Spares split a serving job after a reboot](spares-split-a-serving-job-after-a-reboot.md)

@@ -9,7 +9,7 @@
 **Fix.** Each node also writes its batches and manifests to a backup in its scratch space, and a sync covers both. If one of the job's hosts is seen to store OUT, the backups outlast a success too.
 The job is resumed from them with `--state-dir`, which the next command in that OUT names. [The decision](../where-srun-saves-reads.md) has the options.
 
-The loss of that host ends the allocation, and many sites then wipe `/tmp` or `SLURM_TMPDIR`. So these backups go to `/var/tmp`, if that is on the host's own disk and has about as much room. The room alone decided at first, until an independent tester of mounts and links, a model, lost the reads with a `/var/tmp` on NFS and one in a container's layer. A `TMPDIR` elsewhere is obeyed, since it may have been set to spare the system's disk.
+The loss of that host ends the allocation, and many sites then wipe `/tmp` or `SLURM_TMPDIR`. So these backups go to `/var/tmp`, if that is on the host's own disk and has about as much room. A `TMPDIR` elsewhere is obeyed, since it may have been set to spare the system's disk.
 The user's home was weighed too. It has a quota, and is often on the very disk that has OUT.
 
 **Test.** The tests in `ownership/tasks/lost_out.rs`. Without the fix, no disk had a batch once OUT was gone.

@@ -7,7 +7,7 @@
 **Cause.** A node was held only against what the job had recorded for its rank, which was nothing.
 
 **Fix.** [Nodes must agree in `--run-id`](one-peer-without-keep-state-deletes-all-kept-reads.md). Without one, a node that shares no input with the others is refused if its OUT differs in exactly one name on which two or more other hosts agree. A loop over samples gives just that.
-An independent tester of mounts and links, a model, showed two sound nodes that this refused at first: one that reached the others' OUT by a link, and one whose own manifest had its OUT. Both are now let in.
+It [refused two sound nodes](sound-peer-is-refused-for-its-out.md) at first.
 
 | Other option | Why not |
 |---|---|

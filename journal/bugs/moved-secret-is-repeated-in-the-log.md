@@ -22,7 +22,7 @@ To close the results of every pipe in a group's folder would end ordinary sharin
 
 An independent tester of the operator's tools, a model, found two more ways. The colleague moved the file away again before the job was resumed, which the manifest mends too: `they_stay_private_once_the_reads_are_gone_again`.
 Or it had the mode 640, and the user's own group. Such a file now counts as private in a folder that another group can write to.
-At first it did so in any folder of another user's, and a tester of mounts and links, a model, found a lab's results closed to the lab: `a_folder_of_the_group_below_another_users_closes_no_results`.
+At first it did so [in any folder of another user's](labs-results-are-closed-to-the-lab.md).
 
 **What is left.** The writers are looked at once, so a file that a script opens later is not seen, nor one that fits in the pipe. Nor can a program keep others from deleting files there.
 [A script](../../tests/known/neighbours/renamed-private-reads-are-assembled.sh) is expected to fail.

@@ -10,7 +10,7 @@
 
 Without `--secret-file`, the secret is on that disk. One that is only full or read-only still gives it, and the node now joins by that: `a_peer_whose_disk_is_full_joins_by_the_secret_that_is_on_it`.
 
-Not so under `--force` beside an earlier job, whose deletion may make the room. An independent tester of mounts and links, a model, found that this had been lost: `force_frees_the_disk_of_peers_that_their_last_job_fills`.
+It does not [under `--force` beside an earlier job](force-does-not-free-a-full-disk-of-peers.md).
 
 The check for room still asked for two copies of a job of two beside a full disk, and for three of three. It now counts only the disks that have any room: `a_job_of_two_is_not_refused_for_one_full_disk`.
 
