@@ -44,7 +44,10 @@ the link with the same batches. Or its questions to the others took longer than 
 | The same with 20 s for the hand-over, which would outlast Slurm's usual notice | 4 |
 | The same with 10 s, and a growing wait for answers. This was kept | 2 of those 7 |
 
-**What stays open.** In seeds 27 and 80, at 5 kB/s, what the teams have sent still fills the link when the node's time is up. It cannot see that from a dead link, on which it has promised to end. `a_leaving_host_on_a_full_link_is_expected_to_end_too_soon` has them.
+Those seeds chose the fix. Of 300 fresh ones, 16 failed with an earlier build, and 8 with the fix, all at 5 kB/s. In none does the node now stay until the pause limit.
+To give up on teams at the first loss is left to try. It would harm a node that needs one, since its disk is full or its file is a copy.
+
+**What stays open.** In seeds 27 and 80, at 5 kB/s, the link is still full when the node's time is up. It cannot tell that from a dead link, on which it has promised to end. `a_leaving_host_on_a_full_link_is_expected_to_end_too_soon` has them.
 
 ## Batches that came after the hand-over
 
