@@ -72,3 +72,11 @@ Each cell below has `4d8eec97` and then the final rules. All four sets of 48 awk
 | 91803 | 2, 3 | 106, 125 | 166, 156 | 46, 48 | 48, 47 | 49,168, 46,268 |
 
 All ten ordinary samples hold on those three fresh seeds. `4d8eec97` was run on the first, where nine hold. Their auNG differs by under 1%.
+
+After the later fixes for [arrays](bugs/deeply-read-array-of-short-units-loses-a-copy.md) and [patchy libraries](bugs/patchy-library-gets-more-wrong-bases-than-before.md), three further seeds gave this. All six sets of awkward samples hold.
+
+| Seed | Lost k-mers in a million | Lost alleles | Wrong k-mers | Right sizes | NG50 | Ordinary samples that hold |
+|---|---|---|---|---|---|---|
+| 7711 | 38, 41 | 79, 79 | 158, 156 | 45, 45 | 56,472, 56,549 | 5, 5 |
+| 7712 | 5, 6 | 136, 136 | 211, 206 | 47, 47 | 60,761, 60,798 | 9, 9 |
+| 7713 | 2, 2 | 109, 127 | 201, 198 | 47, 47 | 73,107, 72,291 | 9, 9 |

@@ -47,4 +47,4 @@ What is left at 100x was not traced. A sixth of those repeats are identical, and
 
 **Cost.** Below k=113, accurate reads take up to twice the tiles, as noisy ones always did. That was not timed.
 
-**Still open.** Both haplotypes are now written, where `4d8eec97` wrote one and a half, so more gaps are filled from the two or three reads of one haplotype. At the same k and spacing, a filled megabase has 44 cuts for 25.
+**Still open.** Both haplotypes are now written, where `4d8eec97` wrote one and a half, so more gaps are filled from the two or three reads of one haplotype. At the same k and spacing, a filled megabase has about 44 cuts for 25. With 10x of HiFi reads, the first sample has 8 cuts a Mb.

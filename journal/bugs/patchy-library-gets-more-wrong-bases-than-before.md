@@ -53,7 +53,7 @@ At first they did so in all, which took a hexaploid with strong GC bias from 6.5
 | That, and one read refutes two | 89.9 | 6,051 | 18.3 | 4 |
 | A round at k=43 for the piles, as `4f0f696` had, before the two fixes | 90.2 | 6,930 | 39.9 | 22 |
 
-**Still open.** The patchy library covers 0.4 points less than with `4f0f696`, which has nearly twice its cuts. A heterozygous PCR library keeps the threshold of 2.
+**Still open.** The patchy library covers 0.2 to 0.8 points less than with `4f0f696`, which has nearly twice its cuts. A heterozygous PCR library keeps the threshold of 2.
 The even library has 2.9 cuts a Mb for 0.9, in six samples. The change behind that is the rebuilt cleaning of 50139cd7, which spares a branch unless another has four times its count, where twice was enough.
 An error of PCR in two overlapping mates and their duplicates has a count of 4, on both strands. Most such cuts are single wrong bases near an end of a contig, or in a repeat.
 
