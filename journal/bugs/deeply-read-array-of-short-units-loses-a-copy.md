@@ -37,4 +37,4 @@ The samples have 1,200 arrays of two to five units of 50 to 400 bases, with inse
 Heterozygous ordinary samples lose under 0.1% of their auNG. The rice hybrid has real long indels, and its contigs now have the insertions of both parents.
 Its N50 falls from 111 to 99 kb, and it covers 1.3 points more of each parent. Its NGA50 goes from 57.5 to 40.6 kb by the first parent, and from 44.0 to 44.5 by the second.
 
-**Still open.** About one array in 800 loses a unit in an inbred sample, and one in 35 in a heterozygous one, mostly where a unit has an allele or under 94 bases. [The script](../../tests/known/genomes/array-of-a-heterozygous-sample-loses-a-unit.py) is expected to fail. The case at 20x, which was too, now passes.
+**Still open.** The tester's samples now have 0 wrong arrays of 60 with inserts of 700, and 1 with 550, for 28 and 22. In the samples above, about one array in 800 loses a unit in an inbred sample, and one in 35 in a heterozygous one, mostly where a unit has an allele or under 94 bases. [The script](../../tests/known/genomes/array-of-a-heterozygous-sample-loses-a-unit.py) is expected to fail. The case at 20x, which was too, now passes.
