@@ -138,3 +138,39 @@ The two tests that an old folder does not revive a job still meet no folder that
 | The known scripts of renamed reads and of one name for two samples | A pipe for a file; two hosts for three | Accepted. They show what is left of listed bugs. The old one of renamed reads passes |
 | The pinned manifest, two mutants and the unit tests of peers, decisions and spelling | Follow new fields and moved code | As strict |
 | `calls.c`, the harnesses, the skipping of tests, and the tests of plans, signals and the example script | Moved, shared, or given more cases | As strict |
+
+## From `175c367f` to `60bc5e11`
+
+An independent checker, a model that wrote none of the changes, read each change of an existing test up to `60bc5e11`. It built nothing.
+It ran the scripts that are said below to pass or fail on a build of `58f74d59`. All else that is said to pass is the authors' word.
+
+| Earlier objection | Now |
+|---|---|
+| The excuse for a starting node with a sick disk has no bound | Met. It covers the reads of one check after each fault |
+| No test has an old folder that can be read but not synced | Met in one of the two tests, which runs with both faults |
+| A shuffled part counts twice | Met. It is refused, and a test demands that. A shuffled common lane has a script that fails |
+| A stale mount, an assembly in even pieces and a fragmented assembly have no expected failures | Met. Each has a script that fails, and passes without its trigger |
+| 61104659 may pass or fail unseen, and 43044360 is idle in `RACES` | **Stands** |
+| No fresh job has one client save and close a pipe that is too long to keep | **Stands** |
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `RACES` | 27, 80 and 51017370 are added | **Objection:** 27 and 80 were there from the start, so the expected failure of the hand-over on a thin link need not fail. 51017370 had to fail, now passes by timing, and is held to neither |
+| Seed 27048289 | It had to pass, and must now fail | **Objection:** a change of the store made it fail, and no fix was tried. It now shows a listed bug, the wait for a crawling disk, and no longer guards its own |
+| Seeds 41031448 and 52007292, the job that was drawn anew, and the array at 20x | They had to fail, and must now pass | Stricter |
+| `hosts_that_have_handed_over_take_no_more_batches` | Two of three hosts leave, for five of six in three racks | The new one is sharper: it fails in 15 of 16 seeds without the fix. **Objection:** the old case was a tester's, and is dropped. It should stay beside the new one |
+| The two scenarios of a replaced second side | Ten times the reads in larger batches, and disks that take 40 ms for 200 | Accepted. The demands stay, and they fail in 5 and 12 of 12 seeds without their fix |
+| Damage in the fault tests, and `DiskFault::BadSectors` | It spans two sectors | Accepted. Parity would mend one, so this keeps the old effect. New tests have the single sector |
+| The simulator's disks | They have no parity | As strict. Their rot is as final as before, but no seed tests the parity |
+| `damage` in `tests/checkers/jobs` | Unchanged | **Objection:** parity now mends its six bytes, so a damaged disk there hardly ever loses a batch. It must hit two sectors |
+| The pinned segment and manifest | New flags, parity and fields | As strict. The old bytes are still compared, and still opened |
+| The known scripts of a rotten copy and of a bad header | Two sectors for one | Accepted. The old ones pass. The new ones fail, and pass without their triggers |
+| The known scripts of spares with the same names, of two leaving hosts and of filled gaps | Deleted | Accepted. All three pass, and tests that must pass replace them. Those of the leaving hosts are only simulated |
+| The known script of an evaluation's survivors | Deleted | Its author saw it pass, with 74M of 77M. **Objection:** its successors test the two causes, but lose no host. No test holds the survivors to their memory |
+| The known script of thin noisy reads | The default k for 21, and a refused table counts as a fix | Accepted. Both forms fail |
+| `a_deep_plastid_does_not_set_...` | Beside a plastid at 300x, a nucleus of 200 kb for 100 kb | Eased, and accepted. The old case demanded that a trace of a contaminant lowers the threshold, a regression since `4d8eec97`. What it loses is a known issue with a script |
+| `an_assembly_among_the_reads_is_refused_...` | Its successor lacks an assembly that is named before `--assembly` | Eased, and accepted. That case contradicted an older test and `4d8eec97`. Both other refusals stay, and six cases are added |
+| The test of a part of a file, and that of what may be contigs or reads | They demand a refusal | Stricter |
+| `single_reads_may_stand_beside_pairs_...`, `a_long_window_in_a_later_frame_...`, `every_job_takes_whole_files_...` | Two get `--allow-overlaps`, and the third splits a command | Accepted. Their inputs shared reads by the way. The assertions stay, and the changelog names the new refusal |
+| The test of a lost OUT and scratch space | Each host has its own mount for scratch, and the backup may be named there too | Accepted. The same folders are lost, and the contigs must be the same. Two cases are added |
+| The unit tests of the last team, piles and decoders, and the tests of succession, groups, links and the workflow | Follow new fields, or have more cases | As strict |
