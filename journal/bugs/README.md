@@ -679,6 +679,7 @@ not in this repository, since the tests have taken their place.
 - [Tasks that ended together could leave an empty state folder](tasks-that-end-together-leave-the-state-folder.md)
 - [A team in doubt answered lookups once it had heard of a later team, even after `stop`](team-in-doubt-serves-once-it-hears-of-a-later-team.md)
 - [A team in doubt waited for a node that had been left out before the doubt arose](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
+- [Three tests of a missed end failed on an overloaded machine](tests-of-a-missed-end-fail-under-load.md)
 - [A thin link is blamed for half of what it costs, so its test fails on a crowded machine](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
 - [Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)

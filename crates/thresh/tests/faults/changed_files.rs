@@ -345,6 +345,11 @@ fn a_host_does_not_keep_such_contigs_while_the_job_serves() {
 /// Gives a job that has succeeded while node 2 was paused, which has a copy of its own with these bytes. The path is a link,
 /// which leads to that copy only while the node runs.
 fn finished_without_the_copy(bytes: &[u8]) -> Job {
+    finished_without_the_copy_after(bytes, |_| ())
+}
+
+/// The same, with a further fault once node 2 has stopped.
+fn finished_without_the_copy_after(bytes: &[u8], fault: impl FnOnce(&Job)) -> Job {
     let mut job = Setup::nodes(3).without_stream().prepare();
     let lead_to = |job: &Job, copy| {
         symlink(job.path(copy), job.path("link")).and_then(|()| fs::rename(job.path("link"), job.path(FILE))).unwrap();
@@ -355,6 +360,7 @@ fn finished_without_the_copy(bytes: &[u8]) -> Job {
     job.await_first_team();
     job.node(2).signal(Signal::STOP);
     eventually("it has stopped", || job.node(2).is_stopped().then_some(()));
+    fault(&job);
     lead_to(&job, "theirs");
     job.release_all();
     (0..2).for_each(|node| job.node(node).succeeds());
@@ -366,9 +372,27 @@ fn finished_without_the_copy(bytes: &[u8]) -> Job {
 
 #[test]
 fn a_host_that_was_paused_does_not_succeed_with_the_contigs_of_another_hosts_differing_copy() {
-    let mut job = finished_without_the_copy(&with_other_bases(SAMPLE.text(FILE), 1));
+    assert_refuses_its_copy(finished_without_the_copy(&with_other_bases(SAMPLE.text(FILE), 1)));
+}
+
+#[test]
+fn nor_does_one_that_learns_of_the_end_only_from_out() {
+    let cut_off = |job: &Job| job.change(|script| script.cuts.extend([(2, 0), (0, 2), (2, 1), (1, 2)]));
+    let job = finished_without_the_copy_after(&with_other_bases(SAMPLE.text(FILE), 1), cut_off);
+    assert!(assert_refuses_its_copy(job));
+}
+
+/// Gives whether node 2 has kept its record. The news of the end waits in its socket only if it had a connection before it stopped.
+/// Otherwise it looks into OUT after ten seconds, and cannot tell who else has missed the end.
+fn assert_refuses_its_copy(mut job: Job) -> bool {
+    let woken = std::time::Instant::now();
     job.node(2).fails_saying(&[FILE, "differs from another host's copy"]);
-    assert!(!job.disk(2).exists());
+    let Ok(left) = fs::read_dir(job.disk(2)) else { return false };
+    let names = left.map(|it| it.unwrap().file_name().into_string().unwrap());
+    assert_eq!(Vec::from_iter(names.filter(|it| !it.starts_with(".thresh-job-"))), ["record.json"]);
+    assert!(fs::read_to_string(job.disk(2).join("record.json")).unwrap().contains(r#""stage":"Spent""#));
+    assert!(woken.elapsed().as_secs() >= 5, "it has been told of the end, and has kept its record");
+    true
 }
 
 #[test]
