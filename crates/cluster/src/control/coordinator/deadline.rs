@@ -193,6 +193,8 @@ impl Deadline {
             return busy.iter().map(|&node| Order::Evict(node, why(roster.host_of(node)), None)).collect();
         } else if self.retries == 0 && self.stillness > long_limit(2) {
             self.retries += 1;
+            // Ticks may come before the new epoch does, and must not count as its time.
+            self.stillness = Duration::ZERO;
             return vec![Order::Rebuild(complaint("may hang on a file"))];
         } else if self.fruitless > computing_limit && self.stillness < FIRST_DEADLINE {
             if can_spare && !std::mem::replace(&mut self.has_cut_computing_short, true) {

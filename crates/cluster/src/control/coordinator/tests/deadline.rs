@@ -114,6 +114,26 @@ fn if_most_members_hang_or_all_wait_a_new_epoch_is_tried_and_then_the_pause_limi
     }
 }
 
+/// Under so short a pause limit, the first team and the second get the same time.
+#[test]
+fn a_new_epoch_that_is_slow_to_be_committed_still_gets_its_time() {
+    let mut leader = Leader::new();
+    leader.coordinator.roster.config = Arc::new(Config { pause_limit: Duration::from_secs(10), ..config() });
+    (0..NODES).for_each(|node| leader.hear(node, Report::default()));
+    stand_still(&mut leader, 19, 3);
+    let mut effects = Vec::new();
+    for _ in 0..8 {
+        leader.now += Duration::from_millis(250);
+        for node in 0..NODES {
+            let report = Report { epoch: leader.view().epoch, waiting: node == 3, ..Report::default() };
+            effects.extend(leader.heartbeat(node, report, None));
+        }
+        effects.extend(leader.coordinator.on(leader.now, Event::Tick));
+    }
+    leader.carry_out(effects);
+    assert_eq!((leader.team().0, leader.failure()), (2, ""));
+}
+
 /// Each pause lets them back in, and each time the team stands still until they are left out again.
 #[test]
 fn a_job_that_needs_its_stuck_members_fails_in_the_end() {
