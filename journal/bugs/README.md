@@ -541,6 +541,7 @@ not in this repository, since the tests have taken their place.
 - [A resume hung if one program wrote two named pipes, and only one had been saved](resume-with-two-pipes-of-one-writer-hangs.md)
 - [A resume without a lost peer dropped its saved reads](resume-without-a-lost-peer-drops-its-saved-reads.md)
 - [A resumed job leaves out a file that was added](resumed-job-leaves-out-a-file-that-was-added.md)
+- [The retry of a team that stood still failed before it had begun](retry-fails-before-it-has-begun.md)
 - [A job of `srun` that returned to earlier hosts forgot acknowledged reads](return-to-earlier-hosts-forgets-acknowledged-reads.md)
 - [A node that came back paused the host that was assembling alone](returning-node-fails-the-host-that-assembles-alone.md)
 - [A node that came back held up what was left of a team, and a sound node failed](returning-node-holds-up-the-rest-of-a-team.md)

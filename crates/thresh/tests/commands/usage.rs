@@ -374,9 +374,10 @@ fn a_log_on_a_full_disk_does_not_change_the_exit_code() {
 #[test]
 fn a_full_out_leaves_no_contigs_and_the_same_command_resumes() {
     let sandbox = sandbox();
-    let args = format!("assemble {OPTIONS} --nodes 3 -o out 0.fq 1.fq 2.fq 3.fq");
-    // A limit on the size of files stands in for a full disk. The saved reads keep below it, and the report does not.
-    let script = format!("trap '' XFSZ; exec prlimit --fsize=12000 {} {args}", env!("CARGO_BIN_EXE_thresh"));
+    sandbox.write("all.fq", String::from_iter((0..4).map(|file| sandbox.read(&format!("{file}.fq")))));
+    let args = format!("assemble {OPTIONS} --nodes 3 -o out all.fq");
+    // A limit on the size of files stands in for a full disk. The one saved batch keeps below it, and the report does not.
+    let script = format!("trap '' XFSZ; exec prlimit --fsize=20000 {} {args}", env!("CARGO_BIN_EXE_thresh"));
     let failed = std::process::Command::new("sh").args(["-c", &script]).current_dir(sandbox.path("")).output().unwrap();
     let complaint = String::from_utf8_lossy(&failed.stderr);
     assert!(

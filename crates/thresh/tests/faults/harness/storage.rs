@@ -86,7 +86,10 @@ impl Job {
 
     /// The nodes that have written these bytes.
     pub fn holders(&self, bytes: &[u8]) -> Vec<usize> {
-        let holds = |(path, _): &(PathBuf, File)| fs::read(path).unwrap().windows(bytes.len()).any(|it| it == bytes);
+        let holds = |(path, _): &(PathBuf, File)| {
+            let file = fs::read(path).unwrap();
+            memchr::memmem::find(&file, bytes).is_some()
+        };
         self.all().filter(|&node| self.disk(node).exists() && self.segments(node).iter().any(holds)).collect()
     }
 
