@@ -18,7 +18,9 @@ Another such tester cut off the spare together with the second host. The hung ho
 
 **Cause.** Only one host seemed to have been replaced, since only new processes were taken to stand in for another. The woken one stood in for its own spare.
 
-**Fix.** Any process counts so that is not its node's latest member.
+A third tester then let both hosts of a job hang in turn, and wake together beside neither spare, with the same result.
+
+**Fix.** While a woken process is heard in the place of its spare, only witnesses count.
 
 **Test.** `a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead`.
 

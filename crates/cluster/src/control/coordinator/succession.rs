@@ -241,7 +241,11 @@ pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) 
             || roster.latest_process(job, node).is_none() && !roster.is_said_to_be_gone(node)
     };
     let are_most_of_any = || electorates(roster, manifest).any(|(_, team)| team.is_won(|node| nodes.contains(&node)));
-    let may_go_on = hosts.len() > 1 || hosts.len() == 1 && new.any(may_have_come) && are_most_of_any();
+    // A team has gone on with the spare of a process that has woken, and may have replaced the others since.
+    let has_woken = |node: &usize| roster.followers[node].report.job.is_some();
+    let may_go_on = hosts.len() > 1
+        || nodes.iter().any(has_woken)
+        || hosts.len() == 1 && new.any(may_have_come) && are_most_of_any();
     if may_go_on && (manifest.has_open_stream() || spec.serve && spec.own_inputs) { nodes } else { Vec::new() }
 }
 

@@ -97,7 +97,7 @@ fn a_process_that_has_been_replaced_makes_no_majority() {
     }
 }
 
-/// Node 1 gets a spare. Nodes 1 and 2 win a tie, so they may be going on if the spare of node 2 is not heard.
+/// Node 1 gets a spare, or is restarted. Nodes 1 and 2 win a tie, so they may be going on if the spare of node 2 is not heard.
 #[test]
 fn a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead() {
     let hear_at = |leader: &mut Leader, host: &str, (node, incarnation, report), manifest| {
@@ -109,7 +109,7 @@ fn a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead() {
         leader.now += Duration::from_millis(250);
         leader.on(Event::Tick);
     };
-    for is_spare_heard in [false, true] {
+    for (is_spare_heard, first) in [(false, "spare1"), (true, "spare1"), (false, "host1")] {
         let mut leader = Leader::with_stream();
         let old = leader.awaiting();
         leader.on(Event::Gone(2));
@@ -121,7 +121,7 @@ fn a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead() {
         let mut other = Leader::new();
         for _ in 0..2 {
             hear_at(&mut other, "host0", (0, 0, latest.clone()), Some(manifest.clone()));
-            hear_at(&mut other, "spare1", (1, 8, Report::default()), None);
+            hear_at(&mut other, first, (1, 8, Report::default()), None);
             hear_at(&mut other, host, second.clone(), None);
             hear_at(&mut other, "host3", (3, 3, latest.clone()), None);
         }
