@@ -47,7 +47,7 @@ the link with the same batches. Or its questions to the others took longer than 
 Those seeds chose the fix. Of 300 fresh ones, 16 failed with an earlier build, and 8 with the fix, all at 5 kB/s. In none does the node now stay until the pause limit.
 To give up on teams at the first loss is left to try. It would harm a node that needs one, since its disk is full or its file is a copy.
 
-**What stays open.** In seeds 27 and 80, at 5 kB/s, the link is still full when the node's time is up. It cannot tell that from a dead link, on which it has promised to end. `a_leaving_host_on_a_full_link_is_expected_to_end_too_soon` has them.
+**What stays open.** In such seeds, at 5 kB/s, the link is still full when the node's time is up. It cannot tell that from a dead link, on which it has promised to end. `a_leaving_host_on_a_full_link_is_expected_to_end_too_soon` has six, of which one at least must fail.
 
 ## Batches that came after the hand-over
 

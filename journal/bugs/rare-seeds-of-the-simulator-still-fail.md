@@ -77,3 +77,5 @@ Each expected failure that passes was at first only named at the end of a run. T
 **Races.** `expect_failure` now fails if its seed passes, unless the seed is among `RACES`. Eleven were put there at `4d8eec97`. Six more passed after the store and the stop were mended: 21000178, 27016491, 27048289, 31004231, 43003273 and 43049845.
 Those six must now go on passing. So must 43044360, 52001564 and 61031236, which came to pass after `94d68b72` with no known fix. Their causes stay open.
 A seed replays exactly on the commit that recorded it, and that builds in about three minutes with the project's own crates unoptimised. So no seed is ever too old to trace.
+
+Seeds 51017370 and 61104659 have come to pass by changes of timing, and must go on passing. That shows nothing of their causes.

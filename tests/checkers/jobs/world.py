@@ -299,8 +299,11 @@ class World:
 def damage(files):
     for file in (it for it in files if it.is_file() and it.stat().st_size > 4096):
         with open(file, "r+b") as opened:
-            opened.seek(file.stat().st_size // 2)
-            opened.write(b"damage")
+            # Parity would mend one sector of a saved batch.
+            size = file.stat().st_size
+            for at in range(size // 2, size - 6, 4096)[:2]:
+                opened.seek(at)
+                opened.write(b"damage")
 
 
 def reads_of_run(out):

@@ -250,7 +250,10 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
 #[test]
 fn a_leaving_host_on_a_full_link_is_expected_to_end_too_soon() {
     let scenario = "a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats";
-    [27, 80].into_iter().for_each(|seed| expect_failure(seed, &Run::Scripted(scenario.to_owned()), "on no live node"));
+    let failures =
+        [80, 1061, 1130, 1141, 1211, 1265].map(|seed| campaign::run(seed, &Run::Scripted(scenario.to_owned())));
+    let failures = Vec::from_iter(failures.into_iter().filter_map(Result::err));
+    assert!(!failures.is_empty() && failures.iter().all(|it| it.contains("on no live node")), "{failures:?}");
 }
 
 #[test]
@@ -268,10 +271,7 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 }
 
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
-const RACES: &[u64] = &[
-    27, 80, 297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260, 43_044_360,
-    51_017_370, 61_104_659,
-];
+const RACES: &[u64] = &[297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260];
 
 #[test]
 fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {
@@ -322,10 +322,8 @@ fn a_seed_in_which_a_leader_once_gave_way_to_its_own_group_passes() {
 /// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
 #[test]
 fn rare_seeds_are_expected_to_fail() {
-    expect_failure(51_017_370, &Run::Elastic, "has not saved a batch in time");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(61_034_575, &Run::Paired, "left out: lost node 6: it cannot reach nodes 0");
-    expect_failure(61_104_659, &Run::Elastic, "no progress");
     expect_failure(61_102_144, &Run::Copies, "promise 5: node 5 fails");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
@@ -340,7 +338,7 @@ fn seeds_that_have_come_to_pass_still_do() {
         &Run::Scripted("a_sick_host_is_named_and_left_out_until_it_recovers".to_owned()),
     );
     campaign::run_all(vec![27_016_491, 43_003_273], &Run::Random);
-    campaign::run_all(vec![31_004_231, 52_001_564], &Run::Elastic);
+    campaign::run_all(vec![31_004_231, 51_017_370, 52_001_564, 61_104_659], &Run::Elastic);
     campaign::run_all(vec![43_044_360], &Run::MatePairs);
     campaign::run_all(vec![61_031_236], &Run::Paired);
     campaign::run_all(vec![43_049_845], &Run::Series);

@@ -133,16 +133,16 @@ fn a_compressed_pipe_is_acknowledged_as_far_as_it_has_passed_its_checksums() {
 #[test]
 fn a_compressed_pipe_that_is_too_long_to_keep_is_acknowledged_at_its_end() {
     let sandbox = Sandbox::new();
-    let mut job = start_job(&sandbox, "8M");
     let record =
         format!(">r {}\n{}\n", "x".repeat((1 << 20) - 45), random_letters(&mut fastrand::Rng::with_seed(1), 40));
-    sandbox.write("reads.zst", zstd::encode_all(record.as_bytes(), 1).unwrap().repeat(8 * 150));
     let saved = String::from_iter((0..150).map(|ordinal| format!("saved {ordinal} 8\n")));
-    for (option, end) in [("--no-close ", ""), ("", "closed 150\n")] {
+    for (sandbox, option, end) in [(sandbox, "--no-close ", ""), (Sandbox::new(), "", "closed 150\n")] {
+        let mut job = start_job(&sandbox, "8M");
+        sandbox.write("reads.zst", zstd::encode_all(record.as_bytes(), 1).unwrap().repeat(8 * 150));
         let output = run_after(&sandbox, "cat reads.zst", &format!("{SUBMIT} {option}-"));
         assert_eq!(String::from_utf8_lossy(&output.stdout), format!("{saved}{end}"));
+        assert!(end.is_empty() || job.0.wait().unwrap().success());
     }
-    assert!(job.0.wait().unwrap().success());
 }
 
 #[test]
