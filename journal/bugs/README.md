@@ -5,6 +5,7 @@ Each says who found it. About half were found at commit 9a3407d by reviewers, wh
 aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a reviewer's script. Those of the bugs that are fixed are
 not in this repository, since the tests have taken their place.
 
+- [A spare on each side splits a stream job of two hosts (open)](a-spare-on-each-side-splits-a-stream-job.md)
 - [Adapters on long reads cut sound contigs](adapters-on-long-reads-cut-sound-contigs.md)
 - [CRAM from htsjdk was refused, and the advice gave a truncated file](advice-for-cram-without-md5-ruins-the-file.md)
 - [The advised `seqkit pair` pairs no read](advised-seqkit-command-pairs-no-read.md)

@@ -9,7 +9,7 @@ With CONTROL=1 the clones have other names and addresses.
 """
 from lib import CONTROL, Job, acknowledged, holders, reads, shell, until, verdict
 
-job = Job(3, "-k", 31, "--stream", "s", "--batch-size", "64K")
+job = Job(3, "-k", 31, "--stream", "s", "--batch-size", "64K", out="local/out")
 job.start_all()
 assert until(lambda: len(job.members()) == 3, 60), "no team"
 shell("ip link set port0 nomaster")
