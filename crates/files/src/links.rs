@@ -88,7 +88,8 @@ pub fn has_unknown_link(path: &Path) -> io::Result<bool> {
 pub fn heed_indirect_input(path: &Path, is_input: impl Fn(&[u8]) -> bool) {
     let audience = walk(path, Aim::Reading).map_or(Audience::User, |(_, _, audience)| audience);
     let Some(found) = path.metadata().ok().filter(|it| it.is_file() && audience < Audience::All) else { return };
-    let (mut head, file) = ([0; 8], File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path));
+    let (mut head, file) =
+        ([0; 512], File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path));
     if file.and_then(|it| it.read_exact_at(&mut head, 0)).is_ok() && is_input(&head) {
         audience.impose(&found, path);
     }

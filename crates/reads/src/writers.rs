@@ -28,6 +28,8 @@ const ANCESTORS_TIME_TO_EXIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 const CODE_OF_ENOUGH: i32 = 128 + libc::SIGPIPE;
 /// Reading waits no longer for the look at the files of the writers, since any of those may be on a filesystem that hangs.
 const TIME_TO_LOOK: Duration = Duration::from_secs(2);
+/// Where the first block of a tar file says that it is one.
+const TAR_MAGIC: usize = 257;
 /// The numbers of two fields of `/proc/PID/stat`.
 const PARENT: usize = 4;
 const EXIT_STATUS: usize = 52;
@@ -150,9 +152,11 @@ fn heed_inputs_of(mut pids: Vec<i32>) {
     }
 }
 
-/// A writer's own script may be private too.
+/// Whether a file's first block is that of reads, or of an archive that may hold them. A writer's own script may be private too.
 fn may_be_reads(head: &[u8]) -> bool {
-    Codec::detect(head) != Codec::Plain || [&b"@"[..], b">", b"CRAM", b"NCBI"].iter().any(|it| head.starts_with(it))
+    Codec::detect(head) != Codec::Plain
+        || [&b"@"[..], b">", b"CRAM", b"NCBI", b"PK"].iter().any(|it| head.starts_with(it))
+        || head[TAR_MAGIC..].starts_with(b"ustar")
 }
 
 fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {

@@ -123,6 +123,9 @@ fn so_do_those_that_come_by_a_pipe_a_client_or_another_host() {
                 format!("cat out/private.fq | thresh {ASSEMBLE} -o $OUT -"),
                 format!("cd out; cat < private.fq | cat | cat | thresh {ASSEMBLE} -o ../$OUT -"),
                 format!("thresh {ASSEMBLE} -o $OUT <(cat 0.fq out/private.fq)"),
+                format!(
+                    "(umask 077; tar -cf out/a.tar out/private.fq); tar -xOf out/a.tar | thresh {ASSEMBLE} -o $OUT -"
+                ),
                 format!("thresh {ASSEMBLE} -o $OUT - < out/private.fq"),
                 format!(
                     "thresh {ASSEMBLE} -o $OUT --stream s & thresh submit -o $OUT --stream s out/private.fq; wait $!"
