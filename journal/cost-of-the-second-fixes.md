@@ -56,3 +56,30 @@ Only the last lies outside the earlier range, at 5% more. In every run, the defa
 Losses, BAM and CRAM are still not timed.
 
 Availability has fallen further. An open stream waits for the only host of its second rack (P19), and most hosts under new names need `--gone` after a crash or Ctrl-C (P23, P46). `check` refuses results on a mount that others can write to (P30).
+
+## Time, up to `f7d5774e`
+
+The method is the same, with `--seed 270412` and one run of each build to warm up. The BAM and the CRAM hold one lane, unaligned. For the loss, four peers ran on that one machine, and one was killed after 2 s.
+
+| Job | `4d8eec97` | `f7d5774e` |
+|---|---|---|
+| The default assembly | 3.01 (2.94 to 3.11) | **3.25** (3.11 to 3.31) |
+| With `--long-reads` | 3.94 (3.83 to 4.05) | **4.14** (4.02 to 4.17) |
+| `count` | 1.89 (1.82 to 1.92) | **2.08** (2.02 to 2.17) |
+| `count` of a BAM | 1.10 (1.02 to 1.13) | 1.07 (1.07 to 1.12) |
+| `count` of a CRAM | 1.73 (1.72 to 1.76) | 1.76 (1.75 to 1.78) |
+| `count` of one file through a pipe | 5.89 (5.81 to 6.03) | 5.81 (5.80 to 5.97) |
+| `matrix` of two tables | 0.52 (0.50 to 0.59) | 0.54 (0.54 to 0.56) |
+| `evaluate` | 2.38 (2.35 to 2.39) | **2.49** (2.36 to 2.58) |
+| One lane as a stream, on three nodes | 2.77 (2.70 to 2.82) | 2.75 (2.74 to 2.87) |
+| Four peers, of which one is lost | 3.60 (3.50 to 3.91) | **3.95** (3.95 to 3.98) |
+
+The five medians in bold lie outside the earlier range, at 5% to 10% more. The whole series took 3% longer, and 4% more processor time.
+Those five are the jobs with several lanes, so the likely cause is the comparison of inputs that may share reads. It was not timed by itself. Parity does not show in the stream.
+At `c25938b5`, before both, with `--seed 270312` and no warm-up, the default assembly took 3.26 s for 3.13, and `count` 2.02 for 1.93.
+
+In every run, the default contigs equalled those of one node and those of the job with a loss, and the stream's equalled those of its files. The tables and the matrix had the same checksums in both builds.
+No file server, and no job on separate hosts, was timed.
+
+Since `2f8e72f4`, Ctrl-C needs no `--gone`, and `check` passes signed results on an open mount. But a job with an open stream needs `--gone` in more cases of several replaced hosts (P46).
+Inputs that share reads need `--allow-overlaps`, and a table that may be of an assembly or of reads needs `matrix --min-count`. Saved batches take 0.8% more disk.
