@@ -165,6 +165,7 @@ pub fn configure(folder: &Path) -> Config {
         }],
         input_warnings: Vec::new(),
         out: folder.into(),
+        real_out: Default::default(),
         force: false,
         forfeited: None,
         published: None,
