@@ -174,3 +174,21 @@ It ran the scripts that are said below to pass or fail on a build of `58f74d59`.
 | `single_reads_may_stand_beside_pairs_...`, `a_long_window_in_a_later_frame_...`, `every_job_takes_whole_files_...` | Two get `--allow-overlaps`, and the third splits a command | Accepted. Their inputs shared reads by the way. The assertions stay, and the changelog names the new refusal |
 | The test of a lost OUT and scratch space | Each host has its own mount for scratch, and the backup may be named there too | Accepted. The same folders are lost, and the contigs must be the same. Two cases are added |
 | The unit tests of the last team, piles and decoders, and the tests of succession, groups, links and the workflow | Follow new fields, or have more cases | As strict |
+
+## From `60bc5e11` to `e93919d6`
+
+The same checker read these changes, and built nothing. It ran the script of clones on a build of `60bc5e11`.
+
+Three objections stand: seed 27048289 no longer passes, five of six leaving hosts have no scenario, and no test holds an evaluation's survivors to their memory. The other four are met below.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `RACES` | Five seeds are taken out. 51017370 and 61104659 must pass, with no known fix | Stricter. The cause of 51017370 stays open, and has no failing test |
+| `a_leaving_host_on_a_full_link_...` | At least one of six seeds must fail. Seed 27 is not among them | Stricter. Both of the old seeds could pass |
+| `a_compressed_pipe_that_is_too_long_to_keep_...` | Each option has a fresh job | Stricter |
+| `damage` in `tests/checkers/jobs` | It hits two sectors | Accepted. Neither its author nor the checker has run it |
+| `a_host_that_was_paused_does_not_succeed_...` | After a wait of 5 s, the folder may keep the record of the end | Accepted, though it had failed under load. A node that has missed the end keeps that record by design, so the old demand was wrong there. The refusal is still demanded, no read may stay, and a new test forces that history |
+| `the_disk_of_a_plan_has_room_...` | Batches of 1M for 64K | Eased after parity made it fail, and accepted. `plan` has no `--batch-size`, and the default is 8M. With small batches, its figure can now be too low, which is a stated cost |
+| `a_full_out_leaves_no_contigs_...` | One input for four, and a limit of 20,000 bytes for 12,000 | Accepted. The limit must lie between the saved reads, which parity has enlarged, and the report. The assertions stay |
+| The known script of clones | Each host has its own OUT | Accepted. It fails, and passes without its trigger |
+| `holders`, and the tests of a woken process and of private pipes | A faster search, and more cases | As strict |
