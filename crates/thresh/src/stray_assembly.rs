@@ -75,9 +75,12 @@ fn has_long(lengths: &[usize]) -> bool {
     lengths.iter().any(|&length| length > LONGEST_SHORT_READ)
 }
 
-/// Whether they are many, and their standard deviation is under half of their mean, as for HiFi reads.
+/// Whether they are many, and their standard deviation is under half of their mean, as for HiFi reads. The longest contigs
+/// of a sorted assembly are as even, but reads are not sorted.
 fn are_even(lengths: &[usize]) -> bool {
     let [sum, squares] = [1, 2].map(|power| lengths.iter().map(|&it| (it as u128).pow(power)).sum::<u128>());
-    lengths.iter().all(|it| ((LETTERS_PER_LONGEST * it) as u128) < sum)
+    let are_sorted = lengths.is_sorted_by(|a, b| a >= b) && lengths.first() > lengths.get(lengths.len() / 2);
+    !are_sorted
+        && lengths.iter().all(|it| ((LETTERS_PER_LONGEST * it) as u128) < sum)
         && 4 * squares * (lengths.len() as u128) < 5 * sum * sum
 }

@@ -35,7 +35,8 @@ impl Format {
             "fq" | "fastq" | "bam" | "cram" => Some(Self::WithQualities),
             _ => None,
         };
-        name.rsplit('.').find_map(known).unwrap_or(Self::Unknown)
+        let is_compression = |it: &&str| ["gz", "bgz", "zst", "xz", "bz2"].contains(it);
+        name.rsplit('.').find(|it| !is_compression(it)).and_then(known).unwrap_or(Self::Unknown)
     }
 }
 
@@ -85,4 +86,16 @@ impl Singletons {
 /// Ambiguity codes cut an assembly into short runs of ACGT too, but its sequences are long.
 fn is_short(summary: &Summary) -> bool {
     summary.kmers(LONGEST_SHORT_READ as usize + 1) == 0 && summary.bases <= LONGEST_SHORT_READ * summary.reads
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Format;
+
+    #[test]
+    fn only_the_last_ending_but_for_compression_gives_the_format() {
+        assert!(Format::of("run/Reads.FQ.gz") == Format::WithQualities);
+        assert!(Format::of("reads.fastq.contigs.fa.zst") == Format::Fasta);
+        assert!(Format::of("reads.fastq.unitigs") == Format::Unknown);
+    }
 }

@@ -377,6 +377,7 @@ fn an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_
     write("primary.fa", vec![300_000]);
     write("pieces.fa", Vec::from_iter((1..100).map(|it| it * it)));
     write("hifi.fa", Vec::from_iter((0..40).map(|it| 11_000 + 200 * it)));
+    write("sorted.fa", Vec::from_iter((0..40).map(|it| 18_800 - 200 * it)));
     write("nanopore.fa", Vec::from_iter((1..170).map(|it| it * it)));
     write("scaffolds.fa", Vec::from_iter((1..100).map(|it| it * it + 1)));
     write("ultra.fa", [vec![900_000], Vec::from_iter((1..120).map(|it| it * it))].concat());
@@ -386,6 +387,7 @@ fn an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_
         (format!("alternate.fa primary.fa {pairs}"), "primary.fa"),
         (format!("alternate.fa short.fa pieces.fa {pairs}"), "pieces.fa"),
         (format!("primary.fa pieces.fa scaffolds.fa {pairs}"), "pieces.fa"),
+        (format!("alternate.fa sorted.fa {pairs}"), "sorted.fa"),
         ("primary.fa pieces.fa hifi.fa".to_owned(), "pieces.fa"),
         ("alternate.fa pieces.fa -".to_owned(), "pieces.fa"),
     ] {

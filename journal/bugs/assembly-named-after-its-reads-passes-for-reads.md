@@ -1,0 +1,13 @@
+# An assembly that is named after its reads passes for reads
+
+**Found by.** An independent tester of the last fixes, a model. It is a regression of `5885210a`.
+
+**How it showed.** `count --min-count 1 reads.fastq.unitigs` gave the threshold 2 with no warning, so a matrix lost the k-mers that occur once.
+
+**Cause.** The search for a known ending went past an unknown last one.
+
+**Fix.** Only the endings of compression are passed over. Any other unknown ending gives an unknown format, as a pipe does.
+
+**Test.** `only_the_last_ending_but_for_compression_gives_the_format`.
+
+**What is left.** HiFi reads in FASTQ at 2x, of a genome with 40% of repeats, get the threshold 2 with the warning `low-coverage`, where `4d8eec97` gave 1. No fix was tried.
