@@ -14,6 +14,7 @@ not in this repository, since the tests have taken their place.
 - [Archived long reads took a sound table out of the matrix](archived-long-reads-take-a-sound-table-out-of-the-matrix.md)
 - [An array of many units at the end of a chromosome was called a circular organelle](array-at-the-end-of-a-chromosome-is-called-circular.md)
 - [An array of twelve units was again written as one](array-of-twelve-units-is-again-written-as-one.md)
+- [An assembly that is named after its reads passes for reads](assembly-named-after-its-reads-passes-for-reads.md)
 - [The assembly of a named job was judged by the last sample's kept reads](assembly-of-a-named-job-is-judged-by-the-last-samples-reads.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
 - [An attempt on the last host left the state of the job behind](attempt-on-the-last-host-leaves-the-state-behind.md)
@@ -352,6 +353,7 @@ not in this repository, since the tests have taken their place.
 - [A majority that lost the race to publish exited with 75 beside the right contigs](majority-that-loses-the-race-to-publish-fails.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
 - [A thousand doubtful lanes exceeded `--memory`](many-lanes-exceed-memory.md)
+- [Many queries at once still exceed the least memory (open)](many-queries-still-exceed-the-least-memory.md)
 - [Many clients at once took the nodes over `--memory`](many-submits-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
 - [Two pipes of mates counted twice if one host paired them and another did not](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
