@@ -41,6 +41,17 @@ impl Codec {
         }
     }
 
+    /// That which the last ending of a file's name stands for, in lower case.
+    fn of_ending(ending: &str) -> Self {
+        match ending {
+            "gz" | "gzip" | "bgz" | "bgzf" => Self::Gzip,
+            "zst" | "zstd" => Self::Zstd,
+            "bz2" | "bzip2" => Self::Bzip2,
+            "xz" => Self::Xz,
+            _ => Self::Plain,
+        }
+    }
+
     /// Its name, which is also that of its command.
     fn name(self) -> &'static str {
         match self {
@@ -53,15 +64,17 @@ impl Codec {
     }
 }
 
+/// Takes it in lower case, and without its dot.
+pub fn is_ending_of_compression(ending: &str) -> bool {
+    Codec::of_ending(ending) != Codec::Plain
+}
+
 /// Refuses a file without a byte if its name says that it is compressed. A compressor always writes some.
 pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
     let codec = match name.to_ascii_lowercase().rsplit_once('.') {
         Some((_, "bam" | "ubam")) => return Err(AlignmentError::CutShort("BAM").into()),
         Some((_, "cram")) => return Err(AlignmentError::CutShort("CRAM").into()),
-        Some((_, "gz" | "gzip" | "bgz" | "bgzf")) => Codec::Gzip,
-        Some((_, "zst" | "zstd")) => Codec::Zstd,
-        Some((_, "bz2" | "bzip2")) => Codec::Bzip2,
-        Some((_, "xz")) => Codec::Xz,
+        Some((_, ending)) if is_ending_of_compression(ending) => Codec::of_ending(ending),
         _ => return Ok(()),
     };
     Err(Cause::Compression { codec: codec.name(), offset: 0, detail: "the file is empty".into() })

@@ -7,6 +7,9 @@ use thresh_dna::LETTERS;
 
 use crate::layout::{Entries, Parts};
 
+/// No run of Illumina's has more cycles for one mate.
+pub const LONGEST_SHORT_READ: usize = 301;
+
 /// A read as it lies in its batch, at two bits a base. Making or copying one allocates nothing.
 ///
 /// Letters other than ACGT are called unknown. They are packed as A, and [`Self::unknown`] says where they are.

@@ -7,12 +7,11 @@ use std::sync::Arc;
 
 use thresh_assembly::{Context, KmerList};
 use thresh_exchange::Result;
-use thresh_reads::Summary;
+use thresh_reads::{LONGEST_SHORT_READ, Summary, is_ending_of_compression};
 
 use super::depths::Depths;
 use super::windows::{Survey, Window};
 
-const LONGEST_SHORT_READ: u64 = 301;
 /// Long reads have a greater mean length, as no mates have.
 const LEAST_LONG_READ: u64 = 1000;
 
@@ -35,8 +34,7 @@ impl Format {
             "fq" | "fastq" | "bam" | "cram" => Some(Self::WithQualities),
             _ => None,
         };
-        let is_compression = |it: &&str| ["gz", "bgz", "zst", "xz", "bz2"].contains(it);
-        name.rsplit('.').find(|it| !is_compression(it)).and_then(known).unwrap_or(Self::Unknown)
+        name.rsplit('.').find(|it| !is_ending_of_compression(it)).and_then(known).unwrap_or(Self::Unknown)
     }
 }
 
@@ -85,7 +83,7 @@ impl Singletons {
 
 /// Ambiguity codes cut an assembly into short runs of ACGT too, but its sequences are long.
 fn is_short(summary: &Summary) -> bool {
-    summary.kmers(LONGEST_SHORT_READ as usize + 1) == 0 && summary.bases <= LONGEST_SHORT_READ * summary.reads
+    summary.kmers(LONGEST_SHORT_READ + 1) == 0 && summary.bases <= LONGEST_SHORT_READ as u64 * summary.reads
 }
 
 #[cfg(test)]
@@ -97,5 +95,8 @@ mod tests {
         assert!(Format::of("run/Reads.FQ.gz") == Format::WithQualities);
         assert!(Format::of("reads.fastq.contigs.fa.zst") == Format::Fasta);
         assert!(Format::of("reads.fastq.unitigs") == Format::Unknown);
+        for ending in ["gzip", "bgz", "bgzf", "zstd", "bz2", "bzip2", "xz"] {
+            assert!(Format::of(&format!("reads.fq.{ending}")) == Format::WithQualities, "{ending}");
+        }
     }
 }

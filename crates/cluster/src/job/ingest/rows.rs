@@ -7,15 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
-use thresh_reads::{Batch, PackedRead};
+use thresh_reads::{Batch, LONGEST_SHORT_READ, PackedRead};
 
 use super::repeats::{Couple, ROW_READS, digest_of};
 use crate::source::{Source, SourceId, hash_of};
 
 /// About so many rows of a job are sampled, and as many again of its mates apart.
 const ROWS: u64 = 4096;
-/// Anything longer may be a gene or a contig, and two haplotypes have those in the same order.
-const LONGEST_READ: usize = 301;
 
 pub(super) struct RowSample {
     /// The greatest key of a row that is sampled.
@@ -70,9 +68,9 @@ impl RowSample {
 }
 
 /// Whether these are short reads of which none begins within another. Deep lanes that are sorted by position and have no duplicates
-/// have a read at each place, and so the same rows.
+/// have a read at each place, and so the same rows. So have the genes or contigs of two haplotypes.
 fn is_by_chance(row: &[PackedRead]) -> bool {
     let starts = BTreeSet::from_iter(row.iter().map(PackedRead::first_word));
     let holds_start = |read: &PackedRead| (1..read.len().saturating_sub(31)).any(|at| starts.contains(&read.word(at)));
-    row.iter().all(|read| read.len() <= LONGEST_READ && !holds_start(read))
+    row.iter().all(|read| read.len() <= LONGEST_SHORT_READ && !holds_start(read))
 }
