@@ -500,6 +500,7 @@ not in this repository, since the tests have taken their place.
 - [`query --fasta` succeeded for a pipe whose writer had failed](query-takes-a-dead-pipe-for-no-kmers.md)
 - [A queued job of a dead run replaced the matrix](queued-job-of-a-dead-run-replaces-the-matrix.md)
 - [Rare seeds of the simulator still fail (open)](rare-seeds-of-the-simulator-still-fail.md)
+- [Rarer endings of compression hid a file's format from `count`](rarer-endings-of-compression-hide-the-format.md)
 - [A disk that can be read but not synced fails a resume](readable-disk-that-cannot-sync-fails-a-resume.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)

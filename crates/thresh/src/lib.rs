@@ -178,7 +178,7 @@ enum Command {
 fn parse(args: Vec<OsString>) -> Cli {
     pause_limit_in(&args).into_iter().for_each(look::Look::limit_inputs);
     let matches = ignoring_empty_variables(Cli::command()).try_get_matches_from(&args);
-    matches.and_then(|matches| Cli::from_arg_matches(&matches)).unwrap_or_else(|error| {
+    matches.and_then(|matches| cli_of(&matches)).unwrap_or_else(|error| {
         let cause = std::error::Error::source(&error).map(|it| it.to_string().into());
         if !error.use_stderr() || !args.iter().chain(&cause).any(|it| it.to_string_lossy().contains(char::is_control)) {
             error.exit();
@@ -188,6 +188,14 @@ fn parse(args: Vec<OsString>) -> Cli {
         let _ = writeln!(std::io::stderr(), "{}", log::without_controls(&line));
         std::process::exit(error.exit_code())
     })
+}
+
+fn cli_of(matches: &clap::ArgMatches) -> Result<Cli, clap::Error> {
+    let mut cli = Cli::from_arg_matches(matches)?;
+    if let (Command::Evaluate(args), Some((_, matches))) = (&mut cli.command, matches.subcommand()) {
+        args.note_patterns(matches);
+    }
+    Ok(cli)
 }
 
 /// A `--list` is read while the command line is parsed, and may hang. So its limit is found first, without reading it.

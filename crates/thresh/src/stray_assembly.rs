@@ -3,46 +3,67 @@
 //!
 //! Only a FASTA file of long sequences that follows an assembly is in doubt. Whatever is named elsewhere was meant as reads.
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use thresh_reads::{Input, first_lengths, is_regular_file};
 
 use crate::args::Job;
 use crate::inputs::likely_letters;
+use crate::lanes::absolute;
 use crate::look::Look;
 
 const SAMPLED_LETTERS: usize = 4 << 20;
 /// Neither short reads nor merged pairs are longer.
-const LONGEST_SHORT_READ: usize = 1000;
-/// No HiFi read has over one in so many of the sampled letters.
+const LONGEST_MERGED_PAIR: usize = 1000;
+/// Hardly any read has over one in so many of the sampled letters.
 const LETTERS_PER_LONGEST: usize = 5;
-/// A file of long reads of uneven lengths has at least one in so many of all reads' letters. An assembly beside 20x has fewer.
+/// A run of long reads of uneven lengths has at least one in so many of all reads' letters. An assembly beside 20x has fewer.
 const LETTERS_PER_LONG: u64 = 12;
+/// Nothing says how many reads a pipe has. It counts as so many times the assembly.
+const DEPTH_OF_A_PIPE: u64 = 100;
+
+/// A regular file among the reads.
+struct File {
+    /// Its bases, about.
+    letters: u64,
+    /// Those of its first sequences, or none unless it is FASTA.
+    lengths: Vec<usize>,
+}
 
 pub fn ensure_none(job: &Job) -> Result<()> {
-    let Some(assembly) = job.task.evaluated().iter().map(|it| likely_letters(it)).max() else { return Ok(()) };
-    let suspects = suspects();
-    if suspects.is_empty() {
+    if !job.patterns.iter().filter_map(|it| it.get(1)).any(|it| is_fasta(it) == Some(true)) {
         return Ok(());
     }
+    let assembly = job.task.evaluated().iter().map(|it| likely_letters(it)).max().unwrap_or(0);
     let paths = job.assembly.paths()?;
-    let files = Vec::from_iter(paths.iter().filter_map(|it| Some((likely_letters(it), lengths_of(it)?))));
-    let long = || files.iter().filter(|it| has_long(&it.1));
+    let files = BTreeMap::from_iter(paths.iter().filter_map(|it| Some((it.clone(), File::at(it)?))));
+    let long = || files.values().filter(|it| it.has_long());
     // A host of `--peers` may have any share of the reads. With --min-count 1, two assemblies can be compared on purpose.
     if long().count() == paths.len() && (job.cluster.peers.is_some() || job.options()?.min_count == Some(1)) {
         return Ok(());
     }
-    // Half of the text of other files is qualities.
-    let all: u64 = files.iter().map(|(letters, lengths)| letters / if lengths.is_empty() { 2 } else { 1 }).sum();
-    let outweighs_assembly = |letters: u64| 2 * letters > 3 * assembly;
-    for (path, lengths) in suspects {
-        // One cell of HiFi reads may cover a large genome only once. Nothing says how many reads a pipe has.
-        let has_reads = if are_even(&lengths) {
-            outweighs_assembly(long().map(|it| it.0).sum())
+    let has_pipe = files.len() < paths.len();
+    let all = files.values().map(|it| it.letters).sum::<u64>() + u64::from(has_pipe) * DEPTH_OF_A_PIPE * assembly;
+    let outweigh_assembly = |letters: u64| 2 * letters > 3 * assembly;
+    let suffice = |letters| outweigh_assembly(letters) && LETTERS_PER_LONG * letters >= all;
+    for pattern in &job.patterns {
+        let fasta = |path: &Path| files.get(&absolute(path).ok()?).filter(|it| !it.lengths.is_empty());
+        let following = pattern[1..].iter().map_while(|path| Some((path, fasta(path)?)));
+        let following = Vec::from_iter(following.filter(|it| it.1.has_long()));
+        let Some(&(path, file)) = following.first() else { continue };
+        let has_reads = if !file.is_like_reads() {
+            !has_pipe && suffice(file.letters)
+        } else if file.is_even() {
+            // One cell of HiFi reads may cover a large genome only once.
+            outweigh_assembly(long().map(|it| it.letters).sum())
         } else {
-            let own = likely_letters(&path);
-            outweighs_assembly(own) && files.len() == paths.len() && LETTERS_PER_LONG * own >= all
+            // The files of one run are named more like each other than like the assembly.
+            let of_its_run = following
+                .iter()
+                .filter(|it| it.0 == path || common_start(path, it.0) > common_start(path, &pattern[0]));
+            suffice(of_its_run.map(|it| it.1.letters).sum())
         };
         ensure!(
             has_reads,
@@ -54,33 +75,43 @@ pub fn ensure_none(job: &Job) -> Result<()> {
     Ok(())
 }
 
-/// For each assembly, the first file of long sequences among the FASTA files that directly follow it, with its first lengths.
-fn suspects() -> Vec<(PathBuf, Vec<usize>)> {
-    let words = Vec::from_iter(std::env::args_os().map(PathBuf::from));
-    let first_long = |after_option: &[PathBuf]| {
-        let fasta = |path: &PathBuf| Some((path.clone(), lengths_of(path).filter(|it| !it.is_empty())?));
-        after_option.iter().skip(1).map_while(fasta).find(|it| has_long(&it.1))
-    };
-    words.split(|it| it == "--assembly").skip(1).filter_map(first_long).collect()
-}
-
-/// The lengths of the first sequences of a regular file, or none unless it is FASTA.
-fn lengths_of(path: &Path) -> Option<Vec<usize>> {
+/// It is `None` for what is no regular file.
+fn is_fasta(path: &Path) -> Option<bool> {
     let _look = Look::at_input(path);
-    let is_fasta = is_regular_file(path).then(|| Input::open(path))?.is_ok_and(|it| it.ensure_fasta().is_ok());
-    Some(if is_fasta { first_lengths(path, SAMPLED_LETTERS) } else { Vec::new() })
+    is_regular_file(path).then(|| Input::open(path).is_ok_and(|it| it.ensure_fasta().is_ok()))
 }
 
-fn has_long(lengths: &[usize]) -> bool {
-    lengths.iter().any(|&length| length > LONGEST_SHORT_READ)
+/// The number of bytes with which both paths begin.
+fn common_start(a: &Path, b: &Path) -> usize {
+    std::iter::zip(a.as_os_str().as_encoded_bytes(), b.as_os_str().as_encoded_bytes())
+        .take_while(|(a, b)| a == b)
+        .count()
 }
 
-/// Whether they are many, and their standard deviation is under half of their mean, as for HiFi reads. The longest contigs
-/// of a sorted assembly are as even, but reads are not sorted.
-fn are_even(lengths: &[usize]) -> bool {
-    let [sum, squares] = [1, 2].map(|power| lengths.iter().map(|&it| (it as u128).pow(power)).sum::<u128>());
-    let are_sorted = lengths.is_sorted_by(|a, b| a >= b) && lengths.first() > lengths.get(lengths.len() / 2);
-    !are_sorted
-        && lengths.iter().all(|it| ((LETTERS_PER_LONGEST * it) as u128) < sum)
-        && 4 * squares * (lengths.len() as u128) < 5 * sum * sum
+impl File {
+    fn at(path: &Path) -> Option<Self> {
+        let (is_fasta, text) = (is_fasta(path)?, likely_letters(path));
+        let _look = Look::at_input(path);
+        // Half of the text of other files is qualities.
+        let (letters, lengths) =
+            if is_fasta { (text, first_lengths(path, SAMPLED_LETTERS)) } else { (text / 2, Vec::new()) };
+        Some(Self { letters, lengths })
+    }
+
+    fn has_long(&self) -> bool {
+        self.lengths.iter().any(|&length| length > LONGEST_MERGED_PAIR)
+    }
+
+    /// Whether its sequences are many, and not sorted as many assemblers leave their contigs.
+    fn is_like_reads(&self) -> bool {
+        let (lengths, sum) = (&self.lengths, self.lengths.iter().sum());
+        let are_sorted = lengths.is_sorted_by(|a, b| a >= b) && lengths.first() > lengths.get(lengths.len() / 2);
+        !are_sorted && lengths.iter().all(|it| LETTERS_PER_LONGEST * it < sum)
+    }
+
+    /// Whether the standard deviation of their lengths is under half of the mean, as for HiFi reads.
+    fn is_even(&self) -> bool {
+        let [sum, squares] = [1, 2].map(|power| self.lengths.iter().map(|&it| (it as u128).pow(power)).sum::<u128>());
+        4 * squares * (self.lengths.len() as u128) < 5 * sum * sum
+    }
 }

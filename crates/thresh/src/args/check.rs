@@ -54,7 +54,8 @@ impl Check {
             None if count => {
                 Count { files, out, k: k.unwrap_or(USUAL_K), min_count, max_count, force, cluster }.into_job()
             }
-            None => Evaluate { assembly, files, out, k, min_count, genome_size, force, cluster }.into_job(),
+            None => Evaluate { assembly, files, out, k, min_count, genome_size, force, cluster, patterns: Vec::new() }
+                .into_job(),
         }
     }
 }

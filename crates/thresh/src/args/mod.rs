@@ -5,14 +5,14 @@ mod evaluation;
 mod tables;
 mod values;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
-use clap::{Args, ValueHint};
+use clap::{ArgMatches, Args, ValueHint};
 use thresh_cluster::Task;
 use thresh_dna::{GREATEST_K, LEAST_K};
 use thresh_reads::{Lane, ReadFiles};
@@ -274,6 +274,9 @@ pub struct Job {
     pub cluster: Cluster,
     #[arg(skip)]
     pub task: Task,
+    /// For each `--assembly` of `evaluate`, that file and the READS that directly follow it, as a pattern gives them.
+    #[arg(skip)]
+    pub patterns: Vec<Vec<PathBuf>>,
 }
 
 #[derive(Args)]
@@ -310,18 +313,31 @@ pub struct Evaluate {
 
     #[command(flatten)]
     cluster: Cluster,
+
+    #[arg(skip)]
+    patterns: Vec<Vec<PathBuf>>,
 }
 
 impl Evaluate {
+    /// Notes which READS follow each assembly. Only the parser's matches have the order of the arguments.
+    pub fn note_patterns(&mut self, matches: &ArgMatches) {
+        let places = |id| matches.indices_of(id).into_iter().flatten();
+        let reads = BTreeMap::from_iter(places("reads").zip(&self.files.reads));
+        let following = |place: usize| (place + 1..).map_while(|it| reads.get(&it).copied());
+        let pattern = |(place, assembly)| std::iter::once(assembly).chain(following(place)).cloned().collect();
+        self.patterns = places("assembly").zip(&self.assembly).map(pattern).collect();
+    }
+
     pub fn into_job(self) -> Result<Job> {
-        let Self { assembly: evaluated, files, out, k, min_count, genome_size, force, cluster } = self;
+        let Self { assembly: evaluated, files, out, k, min_count, genome_size, force, cluster, patterns } = self;
         ensure!(evaluated.len() <= MOST_ASSEMBLIES, "give --assembly at most twice; join the files of one with `cat`");
         for path in &evaluated {
             ensure!(std::path::absolute(path)?.to_str().is_some(), "{} is not valid UTF-8; rename it", path.display());
         }
         let evaluated = evaluated.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
         let assembly = Assembly { genome_size, ..Assembly::counting(files, out, k, min_count, force) };
-        Job::without_contigs(Task::Evaluate(evaluation::spec(&cluster, evaluated)), assembly, cluster)
+        let task = Task::Evaluate(evaluation::spec(&cluster, evaluated));
+        Ok(Job { patterns, ..Job::without_contigs(task, assembly, cluster)? })
     }
 }
 
@@ -338,7 +354,7 @@ pub struct Reference {
 impl Job {
     fn without_contigs(task: Task, assembly: Assembly, cluster: Cluster) -> Result<Self> {
         ensure!(!cluster.serve, "only `thresh assemble` can stay up for lookups; leave out --serve");
-        Ok(Self { assembly, cluster, task })
+        Ok(Self { assembly, cluster, task, patterns: Vec::new() })
     }
 
     /// The assembly options. A job that serves lookups does not trim, so that its counts are those of the given reads.

@@ -399,6 +399,35 @@ fn an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_
     }
 }
 
+#[test]
+fn nanopore_reads_may_follow_the_assembly_in_many_files_or_beside_a_pipe() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(52));
+    let genome = crate::common::random_letters(&mut rng, 200_000);
+    let mut pieces = |depth: usize| {
+        let piece =
+            |at: usize| format!(">s{at}\n{}\n", &genome[rng.usize(..180_000)..][..200 + (at * 17 % 40).pow(2) * 10]);
+        String::from_iter((0..40 * depth).map(piece))
+    };
+    let runs = Vec::from_iter((0..12).map(|it| format!("ont{it}.fa")));
+    let assemblies = Vec::from_iter((0..6).map(|it| format!("hap{it}.fa")));
+    runs.iter().chain(&assemblies).for_each(|name| sandbox.write(name, pieces(1)));
+    sandbox.write("deep.fa", pieces(15));
+    sandbox.write("genome.fa", format!(">g\n{genome}\n"));
+    sandbox.write("short.fa", format!(">r\n{}\n", &genome[..150]));
+    let (runs, assemblies) = (runs.join(" "), assemblies.join(" "));
+    sandbox.run(&format!("evaluate -t 2 -o many --assembly genome.fa {runs}"));
+    assert_eq!(
+        sandbox.pipe("short.fa", "evaluate -t 2 -o piped --assembly genome.fa deep.fa -"),
+        0,
+        "{}",
+        sandbox.logs()
+    );
+    for files in [format!("{assemblies} short.fa"), format!("hap0.fa hap1.fa {runs}")] {
+        let complaint = sandbox.fail(&format!("evaluate -t 2 -o out --assembly {files}"));
+        assert!(complaint.contains("hap1.fa seems to be another assembly"), "{complaint}");
+    }
+}
+
 /// The name and the content of each file in a folder.
 fn contents(sandbox: &Sandbox, folder: &str) -> std::collections::BTreeMap<String, Vec<u8>> {
     let with_content = |name: String| Some((name.clone(), fs::read(sandbox.path(folder).join(name)).ok()?));
