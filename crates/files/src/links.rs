@@ -6,10 +6,10 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
@@ -23,7 +23,9 @@ use crate::privacy::{Audience, may_be_renamed_unread};
 use crate::rights::{self, Right};
 
 /// The most symbolic links that are followed for one path. Linux has the same limit.
-const MOST_LINKS: usize = 40;
+pub(crate) const MOST_LINKS: usize = 40;
+/// So many first bytes tell what a file is. A tar file needs the most.
+const HEAD_BYTES: u64 = 512;
 /// A file may be replaced between the walk to it and its opening.
 const MOST_WALKS: usize = 20;
 /// Only the administrator makes links directly in these.
@@ -89,8 +91,8 @@ pub fn heed_indirect_input(path: &Path, is_input: impl Fn(&[u8]) -> bool) {
     let audience = walk(path, Aim::Reading).map_or(Audience::User, |(_, _, audience)| audience);
     let Some(found) = path.metadata().ok().filter(|it| it.is_file() && audience < Audience::All) else { return };
     let (mut head, file) =
-        ([0; 512], File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path));
-    if file.and_then(|it| it.read_exact_at(&mut head, 0)).is_ok() && is_input(&head) {
+        (Vec::new(), File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path));
+    if file.and_then(|it| it.take(HEAD_BYTES).read_to_end(&mut head)).is_ok() && is_input(&head) {
         audience.impose(&found, path);
     }
 }

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -30,6 +30,8 @@ const CODE_OF_ENOUGH: i32 = 128 + libc::SIGPIPE;
 const TIME_TO_LOOK: Duration = Duration::from_secs(2);
 /// Where the first block of a tar file says that it is one.
 const TAR_MAGIC: usize = 257;
+/// Where a zip file has the name of its first entry, which shows a program in Java or Python.
+const FIRST_NAME_IN_ZIP: usize = 30;
 /// The numbers of two fields of `/proc/PID/stat`.
 const PARENT: usize = 4;
 const EXIT_STATUS: usize = 52;
@@ -64,9 +66,9 @@ impl Writers {
             .keys()
             .filter_map(|&pid| Writer::watch(pid))
             .partition(|writer| parents[&writer.pid].is_none_or(|parent| !parents.contains_key(&parent)));
-        let (pids, (done, looking)) = (parents.keys().copied().collect(), mpsc::channel());
+        let (files, (done, looking)) = (files_of(parents.keys().copied().collect()), mpsc::channel());
         std::thread::spawn(move || {
-            heed_inputs_of(pids);
+            files.iter().for_each(|file| thresh_files::heed_indirect_input(file, may_be_reads));
             done.send(())
         });
         let _ = looking.recv_timeout(TIME_TO_LOOK);
@@ -130,33 +132,36 @@ fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten()
 }
 
-/// Takes the reads that these processes name or read for inputs of this one, and those of all before them in their pipeline.
-fn heed_inputs_of(mut pids: Vec<i32>) {
-    let mut seen = BTreeSet::from([std::process::id() as i32]);
+/// All that these processes name or read, and all before them in their pipeline. It looks only at `/proc`, which does not hang.
+fn files_of(mut pids: Vec<i32>) -> Vec<PathBuf> {
+    let (mut seen, mut files) = (BTreeSet::from([std::process::id() as i32]), Vec::new());
     while let Some(pid) = pids.pop() {
         if !seen.insert(pid) {
             continue;
         }
         let folder = fs::read_link(format!("/proc/{pid}/cwd")).unwrap_or_default();
         let words = thresh_files::read_text(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        words.split('\0').skip(1).for_each(|word| thresh_files::heed_indirect_input(&folder.join(word), may_be_reads));
+        files.extend(words.split('\0').skip(1).map(|word| folder.join(word)));
         let is_only_read = |link: &fs::DirEntry| link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR == 0);
         let links = entries(format!("/proc/{pid}/fd").as_ref()).filter(is_only_read);
         for target in links.filter_map(|link| fs::read_link(link.path()).ok()) {
             if target.is_absolute() {
-                thresh_files::heed_indirect_input(&target, may_be_reads);
+                files.push(target);
             } else if target.to_string_lossy().starts_with("pipe:") {
                 pids.extend(writers_of(&target));
             }
         }
     }
+    files
 }
 
 /// Whether a file's first block is that of reads, or of an archive that may hold them. A writer's own script may be private too.
 fn may_be_reads(head: &[u8]) -> bool {
+    let has = |at: usize, texts: &[&str]| texts.iter().any(|it| head.get(at..at + it.len()) == Some(it.as_bytes()));
     Codec::detect(head) != Codec::Plain
-        || [&b"@"[..], b">", b"CRAM", b"NCBI", b"PK"].iter().any(|it| head.starts_with(it))
-        || head[TAR_MAGIC..].starts_with(b"ustar")
+        || has(0, &["@", ">", "CRAM", "NCBI"])
+        || has(0, &["PK\x03\x04"]) && !has(FIRST_NAME_IN_ZIP, &["META-INF/", "__main__.py"])
+        || has(TAR_MAGIC, &["ustar"])
 }
 
 fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {
