@@ -65,4 +65,4 @@ pub use shared::{SharedFolder, read_own};
 pub use simulation::SimulatedFiles;
 pub use state::{JobFolder, Mark, MarkedFolder, NodeFiles, RECORD};
 pub use swap::recover;
-pub use whereabouts::Whereabouts;
+pub use whereabouts::{Whereabouts, links_on};

@@ -6,11 +6,9 @@ use std::path::{Component, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::links::MOST_LINKS;
 use crate::mount::Mount;
 use crate::read_text;
-
-/// As in Linux.
-const MOST_LINKS: usize = 40;
 
 /// A filesystem's [name](Mount::name), and a path from its root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,12 +22,8 @@ impl Whereabouts {
     /// where a filesystem does. So the last that it has visited are the best that this host knows.
     pub fn trace(path: &Path, mut visit: impl FnMut(Option<Self>)) {
         let mounts = read_text("/proc/self/mountinfo").unwrap_or_default();
-        let mut path = path.to_owned();
-        for _ in 0..MOST_LINKS {
-            visit(Self::among(&mounts, &path));
-            let Some(next) = follow_first_link(&path) else { return };
-            path = next;
-        }
+        visit(Self::among(&mounts, path));
+        turns_of(path).for_each(|turn| visit(Self::among(&mounts, &turn.path)));
     }
 
     /// All by which a host may know a file that this one can reach: those from which no link leads to another filesystem.
@@ -56,16 +50,41 @@ impl Whereabouts {
     }
 }
 
-/// `..` counts as a link too.
-fn follow_first_link(path: &Path) -> Option<PathBuf> {
+/// A path, once one more link or `..` in it has been followed.
+struct Turn {
+    path: PathBuf,
+    /// The place and the target of that link.
+    link: Option<(PathBuf, PathBuf)>,
+}
+
+/// The place and the target of each link that an absolute path leads through, whoever has made it, up to the first error.
+pub fn links_on(path: &Path) -> impl Iterator<Item = (PathBuf, PathBuf)> + use<> {
+    turns_of(path).filter_map(|turn| turn.link)
+}
+
+/// The system is asked for a turn only once the one before it has been taken.
+fn turns_of(path: &Path) -> impl Iterator<Item = Turn> + use<> {
+    let mut path = path.to_owned();
+    std::iter::from_fn(move || first_turn(&path).inspect(|turn| path.clone_from(&turn.path))).take(MOST_LINKS)
+}
+
+fn first_turn(path: &Path) -> Option<Turn> {
     let (mut folder, mut rest) = (PathBuf::new(), path.components());
     while let Some(name) = rest.next() {
+        let place = folder.join(name);
         if name == Component::ParentDir {
-            return Some(folder.parent().unwrap_or(&folder).join(rest));
-        } else if folder.join(name).symlink_metadata().ok()?.is_symlink() {
-            return Some(folder.join(folder.join(name).read_link().ok()?).components().chain(rest).collect());
+            return Some(Turn {
+                path: folder.parent().unwrap_or(&folder).iter().chain(rest.as_path()).collect(),
+                link: None,
+            });
+        } else if place.symlink_metadata().ok()?.is_symlink() {
+            let target = place.read_link().ok()?;
+            return Some(Turn {
+                path: folder.join(&target).components().chain(rest).collect(),
+                link: Some((place, target)),
+            });
         }
-        folder.push(name);
+        folder = place;
     }
     None
 }

@@ -181,22 +181,9 @@ fn digest(value: &dyn std::fmt::Debug) -> u64 {
 
 /// A digest of the place and the target of each of this user's links that these paths lead through. The site's may differ between hosts.
 fn links_to<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> BTreeSet<u64> {
-    /// Linux follows no more for one path.
-    const MOST_LINKS: usize = 40;
     let is_own = |it: &Path| it.symlink_metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
-    let (mut paths, mut links) =
-        (Vec::from_iter(paths.into_iter().filter(|it| !thresh_reads::is_hung(it)).cloned()), BTreeSet::new());
-    for _ in 0..MOST_LINKS {
-        let places = BTreeSet::from_iter(paths.iter().flat_map(|it| it.ancestors()));
-        let found = BTreeMap::from_iter(places.into_iter().filter_map(|it| Some((it, it.read_link().ok()?))));
-        links.extend(found.iter().filter(|(place, _)| is_own(place)).map(|link| digest(&link)));
-        let past_first_link = |path: &PathBuf| {
-            let (place, target) = path.ancestors().filter_map(|it| found.get_key_value(it)).last()?;
-            Some(place.parent()?.join(target).iter().chain(path.strip_prefix(place).ok()?).collect())
-        };
-        paths = paths.iter().filter_map(past_first_link).collect();
-    }
-    links
+    let links = paths.into_iter().filter(|it| !thresh_reads::is_hung(it)).flat_map(|it| thresh_files::links_on(it));
+    links.filter(|(place, _)| is_own(place)).map(|link| digest(&link)).collect()
 }
 
 /// A container may show every user as root.

@@ -174,43 +174,51 @@ fn an_edit_of_an_evaluated_assembly_is_seen_without_a_time_of_change() {
     assert_eq!(run("check"), 1);
 }
 
+const OF_PEERS: &str = "assemble -k 21 --min-count 1 --unitigs -t 1";
+
+/// Runs a script of which the last command must succeed, with a small filesystem on `disk`. `peer RANK ARGS` is a node of one job.
+/// Gives `false` if nothing can be mounted here.
+fn run_peers_beside_disk(sandbox: &Sandbox, (nodes, size): (usize, &str), script: &str) -> bool {
+    let peers = peer_addresses(nodes).join(",");
+    sandbox.run_with_own_mounts(&format!(
+        "mkdir disk && mount -t tmpfs -o size={size} none disk && touch mounted || exit
+         peer() {{ thresh {OF_PEERS} --peers {peers} --job-name s -o out --rank $*; }}
+         {script} && touch succeeded; wait"
+    ));
+    if !sandbox.path("mounted").exists() {
+        crate::common::skip_for_want_of("mount namespaces");
+        return false;
+    }
+    assert!(sandbox.path("succeeded").exists());
+    true
+}
+
 #[test]
 fn a_peer_whose_disk_is_full_joins_by_the_secret_that_is_on_it() {
     let sandbox = Sandbox::new();
     sandbox.write_shares_of_reads(2);
-    let (job, peers) = ("assemble -k 21 --min-count 1 --unitigs -t 1", crate::common::peer_addresses(3).join(","));
-    sandbox.run(&format!("{job} -o expected 0.fq 1.fq"));
-    sandbox.run_with_own_mounts(&format!(
-        "mkdir state0 state1 state2 && mount -t tmpfs -o size=1m none state2 && touch mounted || exit
-         for n in 0 1 2; do (umask 077; printf %064d 7 > state$n/secret); done
-         cat /dev/zero > state2/filler
-         peer() {{ thresh {job} --peers {peers} --rank $1 --host h$1 --job-name s --pause-limit 20 --state-dir state$1 -o out $2; }}
-         peer 0 0.fq & peer 1 0.fq & peer 2 1.fq && touch succeeded; wait"
-    ));
-    if !sandbox.path("mounted").exists() {
-        return crate::common::skip_for_want_of("mount namespaces");
+    sandbox.run(&format!("{OF_PEERS} -o expected 0.fq 1.fq"));
+    let script = "mkdir state0 state1
+        for it in state0 state1 disk; do (umask 077; printf %064d 7 > $it/secret); done
+        cat /dev/zero > disk/filler
+        host() { peer $1 --host h$1 --pause-limit 20 --state-dir $2 $3; }
+        host 0 state0 0.fq & host 1 state1 0.fq & host 2 disk 1.fq";
+    if run_peers_beside_disk(&sandbox, (3, "1m"), script) {
+        sandbox.assert_same("out", "expected", "beside a full disk");
     }
-    assert!(sandbox.path("succeeded").exists());
-    sandbox.assert_same("out", "expected", "beside a full disk");
 }
 
 #[test]
 fn a_job_of_two_is_not_refused_for_one_full_disk() {
     let sandbox = Sandbox::new();
     sandbox.write_shares_of_reads(1);
-    let (job, peers) = ("assemble -k 21 --min-count 1 --unitigs -t 1", crate::common::peer_addresses(2).join(","));
-    sandbox.run(&format!("{job} -o expected 0.fq"));
-    sandbox.run_with_own_mounts(&format!(
-        "mkdir state1 && mount -t tmpfs -o size=1m none state1 && touch mounted || exit
-         cat /dev/zero > state1/filler
-         peer() {{ thresh {job} --peers {peers} --rank $1 --host h$1 --job-name s --secret-file secret --state-dir state$1 -o out 0.fq; }}
-         peer 0 & peer 1 && touch succeeded; wait"
-    ));
-    if !sandbox.path("mounted").exists() {
-        return crate::common::skip_for_want_of("mount namespaces");
+    sandbox.run(&format!("{OF_PEERS} -o expected 0.fq"));
+    let script = "cat /dev/zero > disk/filler
+        host() { peer $1 --host h$1 --secret-file secret --state-dir $2 0.fq; }
+        host 0 state0 & host 1 disk";
+    if run_peers_beside_disk(&sandbox, (2, "1m"), script) {
+        sandbox.assert_same("out", "expected", "beside a full disk");
     }
-    assert!(sandbox.path("succeeded").exists());
-    sandbox.assert_same("out", "expected", "beside a full disk");
 }
 
 #[test]
@@ -218,16 +226,9 @@ fn force_frees_the_disk_of_peers_that_their_last_job_fills() {
     let sandbox = Sandbox::new();
     sandbox.write_shares_of_reads(2);
     sandbox.write("many.fq", sandbox.read("0.fq").repeat(500));
-    let (job, peers) = ("assemble -k 21 --min-count 1 --unitigs -t 1", crate::common::peer_addresses(2).join(","));
-    sandbox.run_with_own_mounts(&format!(
-        "mkdir disk && mount -t tmpfs -o size=20m none disk && touch mounted || exit
-         peer() {{ thresh {job} --peers {peers} --job-name s --pause-limit 20 --state-dir disk/state -o out --rank $*; }}
-         peer 0 --keep-state many.fq & peer 1 --keep-state many.fq; wait
-         cat /dev/zero > disk/filler
-         peer 0 --force 1.fq & peer 1 --force 1.fq && touch succeeded; wait"
-    ));
-    if !sandbox.path("mounted").exists() {
-        return crate::common::skip_for_want_of("mount namespaces");
-    }
-    assert!(sandbox.path("succeeded").exists());
+    let script = "node() { peer $* --pause-limit 20 --state-dir disk/state; }
+        node 0 --keep-state many.fq & node 1 --keep-state many.fq; wait
+        cat /dev/zero > disk/filler
+        node 0 --force 1.fq & node 1 --force 1.fq";
+    run_peers_beside_disk(&sandbox, (2, "20m"), script);
 }
