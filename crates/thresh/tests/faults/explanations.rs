@@ -106,6 +106,7 @@ fn the_log_gives_one_figure_for_the_whole_job_and_says_why_a_team_is_new() {
         let line = output.lines().rfind(|line| line.contains(words) && line.contains("% of the job done")).unwrap();
         line.split("% of the job").next().unwrap().rsplit(' ').next().unwrap().parse().unwrap()
     };
+    job.excuse_holds();
     job.run_until([0], Spot::COUNT);
     let counting = percent_in(&mut job, "count at k=");
     job.run_until([0], Spot::CLEAN);

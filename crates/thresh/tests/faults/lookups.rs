@@ -51,6 +51,7 @@ fn finish(mut job: Job) {
 fn nothing_is_answered_before_the_barrier_and_everything_right_after_it() {
     let mut job = serving(4);
     let early = look_up(&job);
+    job.excuse_holds();
     job.run_until([2], Spot::COUNT);
     assert!(!job.answers_lookups_at_once());
     job.run_until(job.all(), Spot::new(Phase::LINK, 0));

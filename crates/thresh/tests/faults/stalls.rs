@@ -98,6 +98,17 @@ fn nodes_that_are_stuck_at_the_same_time_are_left_out() {
     assert_eq!(job.survives_losing(&[1, 3]).job.per_node.len(), 3);
 }
 
+/// The others wait for over twice as long as they would for one that stands still.
+#[test]
+fn a_node_that_computes_for_long_is_not_left_out() {
+    let mut job = Setup::nodes(4).start();
+    job.excuse_holds();
+    job.run_until([0], Spot::COUNT);
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    job.release_all();
+    assert_eq!(job.succeeds().job.per_node.len(), 4);
+}
+
 /// Only their counting is stuck, so they can give the team their batches while they are left out.
 #[test]
 fn stuck_nodes_that_hold_both_copies_of_a_streamed_batch_hand_it_over() {

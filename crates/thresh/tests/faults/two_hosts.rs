@@ -38,6 +38,7 @@ fn few_pairs_share_a_batch_also_across_racks_and_after_a_loss() {
                 assert!(pairs.len() <= 12 && pairs.iter().all(|it| it.len() == 2), "{pairs:?}");
                 assert!(racks.is_empty() || pairs.iter().all(|it| racks[it[0]] != racks[it[1]]), "{pairs:?}");
             };
+            job.excuse_holds();
             let epoch = job.run_until([0], Spot::COUNT);
             assert_few(&job, 0);
             destroy(&mut job, &[7]);
@@ -95,6 +96,7 @@ fn with_three_copies_a_batch_is_synced_on_three_nodes_by_the_time_it_is_acknowle
 #[test]
 fn the_job_goes_on_while_copies_of_its_files_are_restored_and_says_when_they_are() {
     let mut job = Setup::nodes(4).without_stream().start();
+    job.excuse_holds();
     let epoch = job.run_until([0], Spot::COUNT);
     job.change(|script| script.disks = job.all().map(|node| (node, DiskFault::BatchWritesHang)).collect());
     destroy(&mut job, &[3]);

@@ -310,6 +310,11 @@ impl Job {
         self.change(|script| _ = script.holds.insert(node, spot));
     }
 
+    /// Lets a test take its time while it holds a node, without that being left out.
+    pub fn excuse_holds(&self) {
+        self.change(|script| script.are_holds_work = true);
+    }
+
     pub fn release(&self, node: usize) {
         self.change(|script| _ = script.holds.remove(&node));
     }

@@ -152,6 +152,8 @@ pub struct Damage {
 pub struct Script {
     /// Nodes whose assembly stands still at a spot, while their heartbeats and servers go on.
     pub holds: BTreeMap<usize, Spot>,
+    /// Whether those seem to compute meanwhile. If not, they are left out as sick once the others have waited for a few seconds.
+    pub are_holds_work: bool,
     /// Nodes that take a second over each step.
     pub slow: BTreeSet<usize>,
     /// Nothing gets from the first node to the second.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use thresh_cluster::{Observer, Phase};
@@ -15,6 +15,8 @@ use super::{Event, POLL, RIG, Spot};
 const SLOW_STEP: Duration = Duration::from_secs(1);
 
 static AT: Mutex<Spot> = Mutex::new(Spot::new(Phase::START, 0));
+/// The time in holds that count as work.
+static FEIGNED_WORK: Mutex<Duration> = Mutex::new(Duration::ZERO);
 
 /// The phase that this node is in.
 pub fn phase() -> Phase {
@@ -59,7 +61,7 @@ impl Scheduler for Stepper {
     }
 
     fn processor_time(&self) -> Duration {
-        self.scheduler.processor_time()
+        self.scheduler.processor_time() + *FEIGNED_WORK.lock()
     }
 
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
@@ -100,8 +102,11 @@ fn hold(at: Spot) {
     let is_held = || RIG.script().holds.get(&RIG.node).is_some_and(|spot| spot.covers(&at));
     if is_held() {
         RIG.record(Event::Held(at));
+        let mut last = Instant::now();
         while is_held() {
             sleep(POLL);
+            *FEIGNED_WORK.lock() +=
+                std::mem::replace(&mut last, Instant::now()).elapsed() * RIG.script().are_holds_work.into();
         }
     }
 }
