@@ -16,10 +16,10 @@ Mending tries each strip until the checksum fits. A mended batch is written afre
 
 **A wrong first design.** With plain exclusive or, the parity of a record under 4 KiB is a copy of it. A search for the next header would take that copy for a record, and skip real ones behind it. So the parity is inverted.
 
-**Cost.** Saved batches take 0.8% more room, or 4 KiB each if they are small, which `plan` leaves out. And each group of bindings takes 4 KiB on each member. A record takes one more write. One that cannot be mended is hashed up to 128 times before it is given up.
+**Cost.** Saved batches take 0.8% more room, or 4 KiB each if they are small. And each group of bindings takes 4 KiB on each member. A record takes one more write. One that cannot be mended is hashed up to 128 times before it is given up.
 
 **Format.** Two new flags. Segments of the earlier releases open unchanged, and have no parity.
 
 **Test.** `every_record_outlives_any_one_sector` overwrites and refuses each sector of a segment in turn. The simulator's disks have no sectors and so no parity, which would dwarf its batches and mend the few bits by which it ruins one.
 The harness of real processes now flips each bit a sector further on too, so that its damage is as final as it was.
-Two tests of the room on a disk had tiny batches, and now have larger ones.
+Two tests of the room on a disk [had tiny batches](bugs/plan-leaves-out-the-parity.md).

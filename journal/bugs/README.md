@@ -479,6 +479,7 @@ not in this repository, since the tests have taken their place.
 - [A pipe of two files counts beside them](pipe-with-the-reads-of-two-files-counts-twice.md)
 - [Index reads in a pipe were taken for mates](piped-index-reads-are-taken-for-mates.md)
 - [`plan` added the long reads to the size of the genome](plan-adds-long-reads-to-the-size-of-the-genome.md)
+- [`plan` left out the parity of saved batches](plan-leaves-out-the-parity.md)
 - [A plasmid at about 280x was cut by its lone errors again](plasmid-at-280x-is-cut-by-its-lone-errors-again.md)
 - [A plasmid is spliced into the chromosome (open in part)](plasmid-is-spliced-into-the-chromosome.md)
 - [A plasmid was taken for the errors of a deeper relative](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
@@ -584,6 +585,7 @@ not in this repository, since the tests have taken their place.
 - [A serving job whose manifest had been removed took its own new parts for the user's](serving-job-takes-its-own-new-parts-for-the-users.md)
 - [A serving job of `srun` that had lacked two tasks could not be restarted](serving-srun-job-that-lacked-two-tasks-cannot-be-restarted.md)
 - [Noisy reads of a few kilobases with contaminants passed for an assembly](short-noisy-reads-with-contaminants-pass-for-an-assembly.md)
+- [A short private file in a pipe got open results, and a private jar closed public ones](short-private-file-in-a-pipe-gets-open-results.md)
 - [A shortened file passed for a mended one when another had been damaged](shortened-file-passes-when-another-was-damaged.md)
 - [A shuffled part of a file counted twice](shuffled-part-of-a-file-counts-twice.md)
 - [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
@@ -684,6 +686,7 @@ not in this repository, since the tests have taken their place.
 - [Tasks that ended together could leave an empty state folder](tasks-that-end-together-leave-the-state-folder.md)
 - [A team in doubt answered lookups once it had heard of a later team, even after `stop`](team-in-doubt-serves-once-it-hears-of-a-later-team.md)
 - [A team in doubt waited for a node that had been left out before the doubt arose](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
+- [A test lost the node that it held](test-loses-the-node-that-it-holds.md)
 - [Three tests of a missed end failed on an overloaded machine](tests-of-a-missed-end-fail-under-load.md)
 - [A thin link is blamed for half of what it costs, so its test fails on a crowded machine](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
 - [Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)

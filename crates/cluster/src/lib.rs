@@ -63,6 +63,7 @@ pub use source::{
     BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes,
 };
 pub use startup::Startup;
+pub use store::saved_bytes;
 pub use task::{EvaluationSpec, Task};
 pub use thresh_assembly::{Course, LocalSample, Phase, Workload, mebibytes};
 pub use thresh_files::out::{CONTIGS, MANIFEST};

@@ -134,4 +134,10 @@ impl InputSize {
     pub fn packed_bytes(&self) -> u64 {
         (self.sample.bytes().len() as f64 * self.scale) as u64
     }
+
+    /// The room on a disk that those take, if each is of so much text.
+    pub fn saved_bytes(&self, batch_size: u64) -> u64 {
+        let batches = self.likely_text_bytes.div_ceil(batch_size).max(1);
+        batches.saturating_mul(thresh_cluster::saved_bytes(self.packed_bytes() / batches))
+    }
 }

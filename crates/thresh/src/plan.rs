@@ -73,6 +73,10 @@ pub struct Args {
     #[arg(long, value_name = "2|3", default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=3))]
     copies: u8,
 
+    /// Reads are saved in batches of this much input text
+    #[arg(long, value_name = "SIZE", default_value = "8M", value_parser = parse_size, hide_short_help = true)]
+    batch_size: u64,
+
     // It gives exact numbers, for a program to read; there is no gain to measure. It is off because people read the
     // text more easily. Turn it on in a script that sizes a job. No journal entry is about it; journal/plan.md explains
     // the estimates.
@@ -161,7 +165,7 @@ impl Plan {
         );
         let share_sent = 1.0 - share_spared(sizes, &options);
         let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
-        let (inputs, batch_bytes) = (sizes.len(), Workload::USUAL_BATCH_BYTES);
+        let (inputs, batch_bytes) = (sizes.len(), args.batch_size);
         let batches = sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / batch_bytes;
         // Each thread may read two files of mates.
         let windows =
@@ -205,13 +209,16 @@ impl Plan {
         let copies = |nodes: usize| nodes.min(args.copies.into()) as u64;
         let packed: u64 = sizes.iter().map(InputSize::packed_bytes).sum();
         let besides = (bases as f64 * genome.disk_per_base(&options)) as u64;
-        let disk_bytes =
-            most_saved(sizes, nodes, copies(nodes)) + besides / nodes as u64 + workload(nodes).spilled(memory);
+        let disk_bytes = most_saved(sizes, batch_bytes, nodes, copies(nodes))
+            + besides / nodes as u64
+            + workload(nodes).spilled(memory);
         let local = default_nodes(threads, memory).min(threads);
         let (of_local, share) = (workload_with(local, threads.div_ceil(local)), memory / local as u64);
         let lacking = local as u64 * of_local.spilled(share);
         let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| OneHost {
-            disk_bytes: copies(local) * packed + besides + lacking,
+            disk_bytes: copies(local) * sizes.iter().map(|it| it.saved_bytes(batch_bytes)).sum::<u64>()
+                + besides
+                + lacking,
             spilled_bytes: genome.spilled_bytes(lacking, local as u64 * of_local.liked()),
         });
         let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
@@ -276,10 +283,10 @@ fn mean_hops(workload: &Workload) -> f64 {
 
 /// The bytes of saved batches on the fullest node. A node keeps the batches that it reads, and its share of the other
 /// nodes' further copies. A compressed file is read by one node, so a few large ones make the load uneven.
-fn most_saved(sizes: &[InputSize], nodes: usize, copies: u64) -> u64 {
-    let total: u64 = sizes.iter().map(InputSize::packed_bytes).sum();
-    let mut wholes: Vec<_> =
-        sizes.iter().filter(|input_size| !input_size.is_divisible).map(InputSize::packed_bytes).collect();
+fn most_saved(sizes: &[InputSize], batch_size: u64, nodes: usize, copies: u64) -> u64 {
+    let saved = |input_size: &InputSize| input_size.saved_bytes(batch_size);
+    let total: u64 = sizes.iter().map(saved).sum();
+    let mut wholes: Vec<_> = sizes.iter().filter(|input_size| !input_size.is_divisible).map(saved).collect();
     wholes.sort_unstable();
     let mut loads = vec![0; nodes];
     for bytes in wholes.into_iter().rev() {

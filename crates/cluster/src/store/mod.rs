@@ -65,6 +65,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use self::segment::Record;
+pub use self::segment::saved_bytes;
 use crate::binding::Bindings;
 use crate::platform::{File, Platform};
 use crate::protocol::Durability;

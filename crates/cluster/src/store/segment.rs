@@ -147,6 +147,11 @@ fn write(file: &dyn File, offset: u64, mut fields: [u64; 7], body: &[u8]) -> io:
     Ok(offset + header.extent(length))
 }
 
+/// The room on a disk that a batch of this `length` takes, with its headers and its parity.
+pub fn saved_bytes(length: u64) -> u64 {
+    HEADER_BYTES as u64 + end_of_parity(length)
+}
+
 /// The distance from the start of a record whose body has this `length` to its last header.
 fn end_of_parity(length: u64) -> u64 {
     2 * HEADER_BYTES as u64 + length + strip_bytes(length)

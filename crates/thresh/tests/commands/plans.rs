@@ -34,8 +34,9 @@ fn a_plan_foresees_the_bases_and_the_disk_and_takes_more_nodes_for_less_memory()
 fn the_disk_of_a_plan_has_room_for_the_checkpoints() {
     let sandbox = Sandbox::new();
     let reads = sandbox.simulate("--profile plant --genome-size 300k --coverage 20").join(" ");
-    sandbox.write("plan.json", sandbox.run(&format!("plan --json --nodes 3 -t 1 --memory 1G {reads}")));
-    sandbox.run(&format!("assemble --nodes 3 -t 3 --keep-state --batch-size 1M -o out {reads}"));
+    sandbox
+        .write("plan.json", sandbox.run(&format!("plan --json --nodes 3 -t 1 --memory 1G --batch-size 64K {reads}")));
+    sandbox.run(&format!("assemble --nodes 3 -t 3 --keep-state --batch-size 64K -o out {reads}"));
     let files = (0..3).flat_map(|node| fs::read_dir(sandbox.path(&format!("out/state/job-*/node-{node}"))).unwrap());
     let used = files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() / 3;
     let planned = sandbox.json("plan.json")["disk_bytes"].as_u64().unwrap();

@@ -1,0 +1,16 @@
+# `plan` left out the parity of saved batches
+
+**Found by.** CI, once [records had parity](../parity.md).
+
+**How it showed.** With `--batch-size 64K`, a node used 2.24 MB where 1.74 MB were planned. The test was given larger batches at first.
+
+**Cause.** A small batch takes 4 KiB more. `plan` counted only the packed reads, and refused `--batch-size`, though its help asks for the options of `assemble`.
+
+**Fix.** It takes that option, and asks the store what each batch takes. Many small files count too.
+
+**Test.** `the_disk_of_a_plan_has_room_for_the_checkpoints` has its batches of 64K and its bounds again.
+
+**The other test of room.** `a_full_out_leaves_no_contigs_and_the_same_command_resumes` needs a limit on files between the saved reads and a report of 25 kB. Its four batches of 2.7 kB now take up to 28 kB, so there is none.
+Less parity would not outlast a lost sector. So that test was wrong, and keeps its reads in one file.
+
+**Cost.** None.
