@@ -203,16 +203,10 @@ fn walk_and_look(
             }
         }
         let found = reached.metadata()?;
-        let admitted = Audience::with(right, &found);
         if place.is_behind_unknown_link {
-            audience = audience.min(admitted);
+            audience = audience.min(Audience::with(right, &found));
         }
-        if admitted < Audience::All
-            && place
-                .locate(".".as_ref())
-                .metadata()
-                .is_ok_and(|folder| may_be_renamed_unread(&found, admitted, &folder))
-        {
+        if may_be_renamed_unread(right, (&reached, &found), &place.locate(".".as_ref())).unwrap_or(false) {
             audience = Audience::User;
         }
         if names.is_empty() {

@@ -5,7 +5,8 @@
 //! A job passes that [`Audience`] on to its other processes.
 
 use std::collections::BTreeMap;
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -14,7 +15,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{Inode, OTHERS_WRITE, READABLE, ROOT, inode_of};
-use crate::rights::{Right, is_unmapped_user};
+use crate::rights::{Right, group_has, is_unmapped_user, open_name};
 
 const STICKY: u32 = 0o1000;
 
@@ -81,10 +82,24 @@ fn narrowest() -> Option<(Audience, PathBuf)> {
 
 /// Whether another user is seen to be able to rename something in a folder that they cannot read or enter. The group of one of
 /// this user's need not be that which shares the folder, and which the results may get.
-pub(crate) fn may_be_renamed_unread(found: &Metadata, admitted: Audience, folder: &Metadata) -> bool {
-    let is_of_other_group =
-        found.uid() == geteuid().as_raw() && found.gid() != folder.gid() && folder.mode() & OTHERS_WRITE != 0;
-    (admitted == Audience::User || admitted == Audience::Group && is_of_other_group) && lets_others_rename(folder)
+pub(crate) fn may_be_renamed_unread(
+    right: Right,
+    (file, found): (&File, &Metadata),
+    folder: &Path,
+) -> io::Result<bool> {
+    let (admitted, group_seems_to_have) = (Audience::with(right, found), (found.mode() >> 3) & right as u32 != 0);
+    if admitted == Audience::All && group_seems_to_have {
+        return Ok(false);
+    }
+    let folder = open_name(folder)?;
+    let (above, gid) = (folder.metadata()?, found.gid());
+    let is_of_other_group = found.uid() == geteuid().as_raw() && gid != above.gid() && above.mode() & OTHERS_WRITE != 0;
+    // With an access list, the group's bits of a mode are not its own.
+    let shuts_group_out = || -> io::Result<bool> {
+        Ok(gid == above.gid() && group_has(gid, Right::Write, &folder)? && !group_has(gid, right, file)?)
+    };
+    Ok(lets_others_rename(&above)
+        && (admitted == Audience::User || admitted == Audience::Group && is_of_other_group || shuts_group_out()?))
 }
 
 fn lets_others_rename(folder: &Metadata) -> bool {

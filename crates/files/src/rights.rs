@@ -80,23 +80,7 @@ impl User {
 
     /// An owner has every right, since they could change the mode.
     pub fn has(&self, right: Right, file: &File) -> io::Result<bool> {
-        let (found, allows) = (file.metadata()?, |bits: u32| bits & right as u32 != 0);
-        if self.owns(&found) {
-            return Ok(true);
-        }
-        // If there is a list, the group's bits of the mode are the most that any entry gives.
-        let most = found.mode() >> 3;
-        let list = access_list(file)?.unwrap_or_else(|| vec![Entry { tag: OWNING_GROUP, bits: most, id: 0 }]);
-        if let Some(own) = list.iter().find(|it| it.tag == NAMED_USER && it.id == self.uid) {
-            return Ok(allows(own.bits & most));
-        }
-        let applies = |it: &Entry| match it.tag {
-            OWNING_GROUP => self.is_in(found.gid()),
-            NAMED_GROUP => self.is_in(it.id),
-            _ => false,
-        };
-        let any_group = |is_allowed| list.iter().any(|it| allows(it.bits & most) == is_allowed && applies(it));
-        Ok(allows(found.mode()) && !any_group(false) || any_group(true))
+        Ok(self.owns(&file.metadata()?) || is_granted(right, file, Some(self.uid), |gid| self.is_in(gid))?)
     }
 
     fn is_in(&self, gid: u32) -> bool {
@@ -107,8 +91,31 @@ impl User {
     }
 }
 
+/// Whether one who is in this group and in no other has a right.
+pub(crate) fn group_has(gid: u32, right: Right, file: &File) -> io::Result<bool> {
+    is_granted(right, file, None, |it| it == gid)
+}
+
+/// Whether a user who is not the file's owner has a right.
+fn is_granted(right: Right, file: &File, uid: Option<u32>, is_in: impl Fn(u32) -> bool) -> io::Result<bool> {
+    let (found, allows) = (file.metadata()?, |bits: u32| bits & right as u32 != 0);
+    // If there is a list, the group's bits of the mode are the most that any entry gives.
+    let most = found.mode() >> 3;
+    let list = access_list(file)?.unwrap_or_else(|| vec![Entry { tag: OWNING_GROUP, bits: most, id: 0 }]);
+    if let Some(own) = list.iter().find(|it| it.tag == NAMED_USER && Some(it.id) == uid) {
+        return Ok(allows(own.bits & most));
+    }
+    let applies = |it: &Entry| match it.tag {
+        OWNING_GROUP => is_in(found.gid()),
+        NAMED_GROUP => is_in(it.id),
+        _ => false,
+    };
+    let any_group = |is_allowed| list.iter().any(|it| allows(it.bits & most) == is_allowed && applies(it));
+    Ok(allows(found.mode()) && !any_group(false) || any_group(true))
+}
+
 #[expect(clippy::disallowed_methods, reason = "nothing can be read or written through this descriptor")]
-fn open_name(folder: &Path) -> io::Result<File> {
+pub(crate) fn open_name(folder: &Path) -> io::Result<File> {
     Ok(rustix::fs::open(folder, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 

@@ -42,6 +42,33 @@ fn private_reads_that_a_neighbour_may_have_renamed_give_private_results() {
 }
 
 #[test]
+fn so_do_reads_that_are_open_to_some_but_not_to_the_group_that_can_rename_them() {
+    let list = |guest, group, most| {
+        Some(access_list([(1, 7, 0), (2, most, guest), (4, group, 0), (0x10, most, 0), (0x20, 0, 0)]))
+    };
+    for (of_folder, mode, of_reads, rights) in [
+        (None, 0o604, None, 0),
+        (None, 0o600, list(USER + 7, 0, 4), 0),
+        (None, 0o600, list(USER + 7, 4, 4), 0o044),
+        // The folder is shared with one user, and not with its group.
+        (list(USER, 0, 7), 0o600, list(NEIGHBOUR, 0, 4), 0o044),
+    ] {
+        beside_a_neighbour(PROJECT, |sandbox| {
+            write(sandbox, "out/0.fq", &sandbox.read("0.fq"), USER, mode);
+            for (name, list) in [("out", &of_folder), ("out/0.fq", &of_reads)] {
+                let flags = rustix::fs::XattrFlags::empty();
+                let set = |it: &Vec<u8>| rustix::fs::setxattr(sandbox.path(name), "system.posix_acl_access", it, flags);
+                if list.as_ref().map(set) == Some(Err(rustix::io::Errno::OPNOTSUPP)) {
+                    return;
+                }
+            }
+            sandbox.run(&format!("{ASSEMBLE} -o out/run out/0.fq"));
+            assert_eq!(rights_of_others(sandbox, "out/run"), rights, "{mode:o} {of_reads:?}");
+        });
+    }
+}
+
+#[test]
 fn a_writers_own_script_closes_no_results_and_holds_nothing_up_if_it_hangs() {
     beside_a_neighbour(PROJECT, |sandbox| {
         write(sandbox, "many.fq", &sandbox.read("0.fq").repeat(200), USER, 0o644);
