@@ -9,6 +9,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use rustix::process::geteuid;
@@ -69,6 +70,21 @@ impl Audience {
             INPUTS.lock().insert(inode_of(input), (self, path.to_owned()));
         }
     }
+}
+
+/// Hands on the closing of an earlier result, which this process makes another of. It shows in a mode that the umask does not explain.
+pub fn heed_earlier_result(file: &File, path: &Path) -> io::Result<()> {
+    static USUAL_MODE: LazyLock<u32> = LazyLock::new(|| {
+        let status = crate::read_text("/proc/self/status").unwrap_or_default();
+        let umask = status.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("Umask:")?.trim(), 8).ok());
+        READABLE & !umask.unwrap_or(0)
+    });
+    let found = file.metadata()?;
+    let admitted = Audience::with(Right::Read, &found);
+    if found.uid() == geteuid().as_raw() && *USUAL_MODE & !(admitted as u32) != 0 {
+        admitted.impose(&found, path);
+    }
+    Ok(())
 }
 
 /// Takes that back for a file that only names the inputs.

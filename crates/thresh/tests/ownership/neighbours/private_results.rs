@@ -121,6 +121,20 @@ fn a_folder_of_the_group_below_another_users_closes_no_results() {
 }
 
 #[test]
+fn a_matrix_is_as_closed_as_the_tables_of_such_reads() {
+    for (mode, rights) in [(PROJECT, 0), (STICKY, 0o044)] {
+        beside_a_neighbour(mode, |sandbox| {
+            write(sandbox, "out/private.fq", &sandbox.read("0.fq").repeat(2), USER, 0o600);
+            write(sandbox, "sheet.csv", "a,out/a\nb,out/b\n", USER, 0o644);
+            sandbox.run("count -t 1 --min-count 2 -o out/a out/private.fq");
+            sandbox.run("count -t 1 --min-count 2 -o out/b 0.fq");
+            sandbox.run("matrix -t 2 --nodes 2 --samples sheet.csv -o out/matrix");
+            assert_eq!(rights_of_others(sandbox, "out/matrix"), rights);
+        });
+    }
+}
+
+#[test]
 fn they_stay_private_once_the_reads_are_gone_again() {
     beside_a_neighbour(PROJECT, |sandbox| {
         write(sandbox, "out/input.fq", &sandbox.read("0.fq"), USER, 0o600);
