@@ -24,5 +24,7 @@ An independent tester of the operator's tools, a model, found two more ways. The
 Or it had the mode 640, and the user's own group. Such a file now counts as private in a folder that another group can write to.
 At first it did so [in any folder of another user's](labs-results-are-closed-to-the-lab.md).
 
-**What is left.** The writers are looked at once, so a file that a script opens later is not seen, nor one that fits in the pipe. Nor can a program keep others from deleting files there.
+**A script's later files.** The writers were looked at once. They and their children are now looked at after every 4 MiB too: `so_do_those_that_a_script_pipes_in_after_others`.
+
+**What is left.** A file that passes between two looks is not seen. No interval ends that: one that fits in the pipe can be written, and its writer gone, before a byte of it is read. Nor can a program keep others from deleting files there.
 [A script](../../tests/known/neighbours/renamed-private-reads-are-assembled.sh) is expected to fail.

@@ -33,6 +33,7 @@ mod error;
 #[cfg(target_arch = "x86_64")]
 mod fast_path;
 mod fasta;
+mod feeders;
 mod file_names;
 mod foreign;
 mod glued;

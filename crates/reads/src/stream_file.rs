@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileTypeExt;
 use std::time::Duration;
 
+use crate::feeders::Feeders;
 use crate::stamp::Stamp;
 use crate::writers::Writers;
 
@@ -20,25 +21,34 @@ pub struct StreamFile {
     is_pipe: bool,
     /// Those of a pipe, from its first read on.
     writers: Option<Writers>,
+    feeders: Feeders,
 }
 
 impl StreamFile {
     /// Takes an open file or pipe.
     pub fn new(file: File) -> io::Result<Self> {
         let stamp = Some(file.metadata()?).filter(Metadata::is_file).map(Stamp::from_metadata);
-        Ok(Self { is_pipe: file.metadata()?.file_type().is_fifo(), file, stamp, writers: None })
+        Ok(Self {
+            is_pipe: file.metadata()?.file_type().is_fifo(),
+            file,
+            stamp,
+            writers: None,
+            feeders: Feeders::default(),
+        })
     }
 }
 
 impl Read for StreamFile {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let writers = self.is_pipe.then(|| self.writers.get_or_insert_with(|| Writers::of(&self.file)));
+        let writers =
+            self.is_pipe.then(|| self.writers.get_or_insert_with(|| Writers::of(&self.file, &mut self.feeders)));
         let count = loop {
             match self.file.read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::sleep(POLL),
                 result => break result?,
             }
         };
+        self.feeders.advance(count);
         if let Some(writers) = writers.filter(|_| count == 0 && !buffer.is_empty()) {
             writers.ensure_success()?;
         }

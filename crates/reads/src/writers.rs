@@ -3,21 +3,19 @@
 //! Writers are found in `/proc`, so they must be this user's, on this host, and still running when reading begins. One that
 //! has more to write than a pipe holds is. Linux tells how a process has ended until its parent has asked, and from 6.15 on also later.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitStatus;
-use std::sync::mpsc;
-use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
-use crate::compression::Codec;
+use crate::feeders::Feeders;
 
 /// A program may close its output, and then take seconds to exit. One that runs for longer than this has closed it on purpose.
 const TIME_TO_EXIT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
@@ -26,12 +24,6 @@ const ANCESTORS_TIME_TO_EXIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// Under `pipefail`, a shell exits with this if a program such as `head` has had enough of the one before it. That is no failure
 /// if the program that wrote the pipe has succeeded.
 const CODE_OF_ENOUGH: i32 = 128 + libc::SIGPIPE;
-/// Reading waits no longer for the look at the files of the writers, since any of those may be on a filesystem that hangs.
-const TIME_TO_LOOK: Duration = Duration::from_secs(2);
-/// Where the first block of a tar file says that it is one.
-const TAR_MAGIC: usize = 257;
-/// Where a zip file has the name of its first entry, which shows a program in Java or Python.
-const FIRST_NAME_IN_ZIP: usize = 30;
 /// The numbers of two fields of `/proc/PID/stat`.
 const PARENT: usize = 4;
 const EXIT_STATUS: usize = 52;
@@ -52,26 +44,21 @@ struct Writer {
 
 impl Writers {
     /// Waits until a pipe has bytes or has ended, and looks who has it open. The writer of a short text may be seen only before that.
-    pub fn of(pipe: &File) -> Self {
+    pub fn of(pipe: &File, feeders: &mut Feeders) -> Self {
         // A command that is only starting may still have the pipe, though it will write to another.
-        let before = Self { commands: Vec::new(), ..Self::at_present(pipe) };
+        let before = Self { commands: Vec::new(), ..Self::at_present(pipe, feeders) };
         await_readable(pipe, None);
-        Some(Self::at_present(pipe)).filter(|it| !it.topmost.is_empty()).unwrap_or(before)
+        Some(Self::at_present(pipe, feeders)).filter(|it| !it.topmost.is_empty()).unwrap_or(before)
     }
 
-    fn at_present(pipe: &File) -> Self {
+    fn at_present(pipe: &File, feeders: &mut Feeders) -> Self {
         let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self::default() };
         let parents = BTreeMap::from_iter(writers_of(&target).map(|pid| (pid, field(pid, PARENT))));
         let (topmost, commands) = parents
             .keys()
             .filter_map(|&pid| Writer::watch(pid))
             .partition(|writer| parents[&writer.pid].is_none_or(|parent| !parents.contains_key(&parent)));
-        let (files, (done, looking)) = (files_of(parents.keys().copied().collect()), mpsc::channel());
-        std::thread::spawn(move || {
-            files.iter().for_each(|file| thresh_files::heed_indirect_input(file, may_be_reads));
-            done.send(())
-        });
-        let _ = looking.recv_timeout(TIME_TO_LOOK);
+        feeders.add(&target, parents.into_keys());
         Self { topmost, commands }
     }
 
@@ -128,49 +115,17 @@ fn await_readable(descriptor: impl AsFd, limit: Option<&Timespec>) {
     let _ = rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], limit));
 }
 
-fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+pub(crate) fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten()
 }
 
-/// All that these processes name or read, and all before them in their pipeline. It looks only at `/proc`, which does not hang.
-fn files_of(mut pids: Vec<i32>) -> Vec<PathBuf> {
-    let (mut seen, mut files) = (BTreeSet::from([std::process::id() as i32]), Vec::new());
-    while let Some(pid) = pids.pop() {
-        if !seen.insert(pid) {
-            continue;
-        }
-        let folder = fs::read_link(format!("/proc/{pid}/cwd")).unwrap_or_default();
-        let words = thresh_files::read_text(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        files.extend(words.split('\0').skip(1).map(|word| folder.join(word)));
-        let is_only_read = |link: &fs::DirEntry| link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR == 0);
-        let links = entries(format!("/proc/{pid}/fd").as_ref()).filter(is_only_read);
-        for target in links.filter_map(|link| fs::read_link(link.path()).ok()) {
-            if target.is_absolute() {
-                files.push(target);
-            } else if target.to_string_lossy().starts_with("pipe:") {
-                pids.extend(writers_of(&target));
-            }
-        }
-    }
-    files
-}
-
-/// Whether a file's first block is that of reads, or of an archive that may hold them. A writer's own script may be private too.
-fn may_be_reads(head: &[u8]) -> bool {
-    let has = |at: usize, texts: &[&str]| texts.iter().any(|it| head.get(at..at + it.len()) == Some(it.as_bytes()));
-    Codec::detect(head) != Codec::Plain
-        || has(0, &["@", ">", "CRAM", "NCBI"])
-        || has(0, &["PK\x03\x04"]) && !has(FIRST_NAME_IN_ZIP, &["META-INF/", "__main__.py"])
-        || has(TAR_MAGIC, &["ustar"])
-}
-
-fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {
+pub(crate) fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {
     let pids = entries("/proc".as_ref()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     pids.filter(move |&pid| writes_to(pid, pipe))
 }
 
 /// The links are not followed, since another file of the process may be on a filesystem that hangs. Each has the mode in which it is open.
-fn writes_to(pid: i32, target: &Path) -> bool {
+pub(crate) fn writes_to(pid: i32, target: &Path) -> bool {
     entries(format!("/proc/{pid}/fd").as_ref()).any(|link| {
         fs::read_link(link.path()).is_ok_and(|it| it == target)
             && link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)

@@ -1,5 +1,5 @@
 #!/bin/bash
-# In a folder without the sticky bit, a colleague gives the user's private reads the name of a file that a script pipes in after another, and can then read their contigs.
+# In a folder without the sticky bit, a colleague gives the user's private reads the name of a short file that a script pipes in after another, and can then read their contigs.
 # CONTROL=1: the folder has the sticky bit.
 . "$(dirname "$0")/lib.sh"
 install -m 600 -o 61001 s/L1_R1.fq project/private.fq || exit 2

@@ -172,6 +172,28 @@ fn results_are_as_closed_as_reads_behind_a_link_whose_maker_is_not_known() {
 }
 
 #[test]
+fn so_do_those_that_a_script_pipes_in_after_others() {
+    for (mode, rights) in [(PROJECT, 0), (STICKY, 0o044)] {
+        beside_a_neighbour(mode, |sandbox| {
+            write(sandbox, "many.fq", &sandbox.read("0.fq").repeat(100), USER, 0o644);
+            write(sandbox, "out/private.fq", &sandbox.read("0.fq").repeat(400), USER, 0o600);
+            let each = "for it in many.fq out/private.fq 0.fq; do";
+            for (number, (script, rights)) in
+                [(format!("{each} cat $it; done"), rights), (format!("{each} cat < $it | cat; done | cat"), rights)]
+                    .into_iter()
+                    .enumerate()
+            {
+                let mut shell = std::process::Command::new("bash");
+                let script = format!(r#"{script} | "$0" {ASSEMBLE} -o out/{number} -"#);
+                shell.args(["-c", &script]).arg(sandbox.command("").get_program()).uid(USER).gid(GROUP);
+                assert_eq!(crate::common::codes(vec![sandbox.spawn(shell.current_dir(sandbox.path("")))]), [0]);
+                assert_eq!(rights_of_others(sandbox, &format!("out/{number}")), rights, "{script}");
+            }
+        });
+    }
+}
+
+#[test]
 fn so_do_those_that_come_by_a_pipe_a_client_or_another_host() {
     for (mode, rights) in [(PROJECT, 0), (STICKY, 0o044)] {
         beside_a_neighbour(mode, |sandbox| {

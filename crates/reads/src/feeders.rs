@@ -1,0 +1,106 @@
+//! Takes the files that feed a pipe for inputs of this process, so that private ones close its results.
+//!
+//! Those are the files of reads that the pipe's writers name or have open, and those of all before them in their pipeline.
+//! A script may come to another file at any time, so they are looked at again and again.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use crate::compression::Codec;
+use crate::writers::{entries, writers_of, writes_to};
+
+/// The writers are looked at whenever so much has been read. They cannot be further ahead than their pipes hold.
+const BYTES_PER_LOOK: usize = 4 << 20;
+/// Reading waits no longer for the look at the files, since any of those may be on a filesystem that hangs.
+const TIME_TO_LOOK: Duration = Duration::from_secs(2);
+/// Where the first block of a tar file says that it is one.
+const TAR_MAGIC: usize = 257;
+/// Where a zip file has the name of its first entry, which shows a program in Java or Python.
+const FIRST_NAME_IN_ZIP: usize = 30;
+
+/// What the last look has found.
+#[derive(Default)]
+pub(crate) struct Feeders {
+    /// Each process has the pipe that it writes to.
+    processes: BTreeSet<(i32, PathBuf)>,
+    /// The pipes that they read, and the files that they name or read.
+    pipes: BTreeSet<PathBuf>,
+    files: BTreeSet<PathBuf>,
+    bytes_since: usize,
+}
+
+impl Feeders {
+    /// Begins with these writers of a pipe, which is named as in `/proc`.
+    pub fn add(&mut self, pipe: &Path, writers: impl Iterator<Item = i32>) {
+        self.processes.extend(writers.map(|pid| (pid, pipe.to_owned())));
+        self.look();
+    }
+
+    /// Notes that so many more bytes have come.
+    pub fn advance(&mut self, bytes: usize) {
+        self.bytes_since += bytes;
+        if self.bytes_since >= BYTES_PER_LOOK {
+            self.look();
+        }
+    }
+
+    fn look(&mut self) {
+        let earlier = std::mem::take(self);
+        self.find(earlier.processes, &earlier.pipes);
+        let (new, (done, looking)) = (&self.files - &earlier.files, mpsc::channel());
+        if !new.is_empty() {
+            std::thread::spawn(move || {
+                new.iter().for_each(|file| thresh_files::heed_indirect_input(file, may_be_reads));
+                done.send(())
+            });
+            let _ = looking.recv_timeout(TIME_TO_LOOK);
+        }
+    }
+
+    /// It asks only `/proc`, which does not hang. A search of all processes is slow, so a pipe gets one only when it is first met.
+    /// Its later writers are the children of its earlier ones.
+    fn find(&mut self, known: BTreeSet<(i32, PathBuf)>, searched: &BTreeSet<PathBuf>) {
+        let mut candidates = Vec::from_iter(known);
+        while let Some((pid, pipe)) = candidates.pop() {
+            if pid == std::process::id() as i32 || !writes_to(pid, &pipe) || !self.processes.insert((pid, pipe.clone()))
+            {
+                continue;
+            }
+            candidates.extend(children_of(pid).into_iter().map(|child| (child, pipe.clone())));
+            let folder = fs::read_link(format!("/proc/{pid}/cwd")).unwrap_or_default();
+            let words = thresh_files::read_text(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+            self.files.extend(words.split('\0').skip(1).map(|word| folder.join(word)));
+            let is_only_read = |link: &fs::DirEntry| link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR == 0);
+            let links = entries(format!("/proc/{pid}/fd").as_ref()).filter(is_only_read);
+            for target in links.filter_map(|link| fs::read_link(link.path()).ok()) {
+                if target.is_absolute() {
+                    self.files.insert(target);
+                } else if target.to_string_lossy().starts_with("pipe:")
+                    && self.pipes.insert(target.clone())
+                    && !searched.contains(&target)
+                {
+                    candidates.extend(writers_of(&target).map(|pid| (pid, target.clone())));
+                }
+            }
+        }
+    }
+}
+
+/// Those that its first thread has started, as a shell's are.
+fn children_of(pid: i32) -> Vec<i32> {
+    let children = thresh_files::read_text(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
+    children.split_whitespace().filter_map(|it| it.parse().ok()).collect()
+}
+
+/// Whether a file's first block is that of reads, or of an archive that may hold them. A writer's own script may be private too.
+fn may_be_reads(head: &[u8]) -> bool {
+    let has = |at: usize, texts: &[&str]| texts.iter().any(|it| head.get(at..at + it.len()) == Some(it.as_bytes()));
+    Codec::detect(head) != Codec::Plain
+        || has(0, &["@", ">", "CRAM", "NCBI"])
+        || has(0, &["PK\x03\x04"]) && !has(FIRST_NAME_IN_ZIP, &["META-INF/", "__main__.py"])
+        || has(TAR_MAGIC, &["ustar"])
+}
