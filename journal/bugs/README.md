@@ -363,6 +363,7 @@ not in this repository, since the tests have taken their place.
 - [A matrix lost nearly all of a repetitive assembly](matrix-loses-nearly-all-of-a-repetitive-assembly.md)
 - [A matrix named its samples by the row numbers of R](matrix-names-its-samples-by-the-row-names-of-r.md)
 - [A matrix named its samples by the row numbers](matrix-names-its-samples-by-the-row-numbers.md)
+- [The matrix of a closed table was open](matrix-of-a-closed-table-is-open.md)
 - [`matrix` published a private file through a colleague's link](matrix-publishes-a-private-file-through-a-colleagues-link.md)
 - [`matrix` refused a note of two lines](matrix-refuses-a-note-of-two-lines.md)
 - [`matrix` took a usual header for a sample](matrix-takes-a-usual-header-for-a-sample.md)
@@ -504,6 +505,7 @@ not in this repository, since the tests have taken their place.
 - [Rarer endings of compression hid a file's format from `count`](rarer-endings-of-compression-hide-the-format.md)
 - [A disk that can be read but not synced fails a resume](readable-disk-that-cannot-sync-fails-a-resume.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
+- [Reads that an access list closed to the group got open results](reads-closed-by-an-access-list-get-open-results.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
 - [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
@@ -680,6 +682,7 @@ not in this repository, since the tests have taken their place.
 - [A table without its receipt had an unchecked threshold](table-without-its-receipt-has-an-unchecked-threshold.md)
 - [A deep tandem array made good pairs unusable in a small genome](tandem-array-makes-good-pairs-unusable.md)
 - [Tandem arrays were left out of a size that had been right](tandem-arrays-now-halve-a-right-size.md)
+- [A task claimed the older of its host's two folders](task-claims-the-older-of-its-hosts-two-folders.md)
 - [The first fix for a hung task made the script kill sound jobs](task-that-gives-up-has-the-script-kill-the-sound-job.md)
 - [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)
 - [A task of `srun` that started only as its job ended did not succeed with it (open in part)](task-that-starts-as-the-job-ends-fails.md)

@@ -57,6 +57,13 @@ impl LastTeam {
             disks: since.map(|it| (it.folder, it.disk.to_owned())).collect(),
         }
     }
+
+    /// Whether it has had this folder, whose manifest is of this epoch. A folder gets another number if its record is lost.
+    /// But its disk alone does not tell, since a host that has had more tasks keeps their folders.
+    pub fn has(&self, folder: u64, disk: &str, epoch: Option<u64>) -> bool {
+        let is_as_new = epoch >= Some(self.team.1) && self.disks.values().any(|it| it == disk);
+        epoch.is_some() && (self.disks.contains_key(&folder) || is_as_new)
+    }
 }
 
 /// What a task needs in order to note its node's teams.

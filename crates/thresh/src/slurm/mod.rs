@@ -91,7 +91,7 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
     let (listener, resources) = (listener.inspect_err(report)?, resources.inspect_err(report)?);
     let secret_file = shared.secret_file(job)?;
     let address = format!("{host}:{}", listener.local_addr()?.port());
-    let (list, place, attempt) = match task.meet(&rendezvous, address.clone(), &secret_file) {
+    let (list, place, attempt, claimed) = match task.meet(&rendezvous, address.clone(), &secret_file) {
         Err(error) if missed.has_succeeded() => return leave_early(locks, Err(error)),
         met => met.inspect_err(|_| rendezvous.withdraw())?,
     };
@@ -119,7 +119,7 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
     let node_lock = state.lock_task(list.id, place.node, config.pause_limit.max(TIME_TO_DIE));
     let (cleanup, node_lock) = (attempt.cleanup(), node_lock.map_err(|error| Transient(format!("{error:#}")))?);
     state_place::tidy_unused_scratch(job, [&state, &shared], cleanup.clone(), patience);
-    task.begin(&attempt, place)?;
+    task.begin(&attempt, place.node, claimed.filter(|_| place.brings_folder))?;
     let hosts = attempt.placement.create(&home, None)?;
     hosts.add_disk(&task.disk_name())?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
@@ -173,8 +173,13 @@ struct Task<'a> {
 }
 
 impl Task<'_> {
-    /// Tells the other tasks what it would do, and gives what they do together, and its own part in that.
-    fn meet(&self, rendezvous: &Rendezvous, address: String, secret_file: &Path) -> Result<(PeerList, Place, Attempt)> {
+    /// Tells the other tasks what it would do, and gives what they do together, its own part in that, and the folder that it has claimed.
+    fn meet(
+        &self,
+        rendezvous: &Rendezvous,
+        address: String,
+        secret_file: &Path,
+    ) -> Result<(PeerList, Place, Attempt, Option<NodeDir>)> {
         let Self { job, step, survey, claims, .. } = *self;
         let (command, own) = (&survey.command, survey.attempt(step.tasks, &self.host_name()));
         let own = own.and_then(|attempt| self.ensure_fit(&attempt).map(|()| attempt));
@@ -217,7 +222,8 @@ impl Task<'_> {
             stores_out: self.saves_in_out() && Mount::at(self.shared.path()).is_some_and(|it| it.is_on_this_machine()),
             failure: None,
         };
-        let claim = resumed.and_then(|it| self.folder_in(it)).map(|it| self.claim(it)).transpose()?;
+        let claimed = resumed.and_then(|it| self.folder_in(it)).cloned();
+        let claim = claimed.as_ref().map(|it| self.claim(it)).transpose()?;
         let registration = Registration { address, disk: self.disk_name(), claim, findings };
         let needs_all = survey.meant().is_some() && (command.has_streams || command.lacks_files);
         let list = rendezvous.join(&registration, needs_all, |all| {
@@ -241,7 +247,7 @@ impl Task<'_> {
         let is_agreed = |it: &Attempt| it.resumed.as_ref().map(|it| it.id) == list.is_resumed.then_some(list.id);
         let mut attempt = own.filter(is_agreed).map_or_else(|| self.follow(&list), Ok)?;
         attempt.placement.id = list.id;
-        Ok((list, place, attempt))
+        Ok((list, place, attempt, claimed))
     }
 
     /// A late task takes a place that was kept for it. But nobody has seen to it that a folder of its host is read, so it
@@ -290,22 +296,43 @@ impl Task<'_> {
     }
 
     /// Makes the node's folder. One that the task brings gets the node's number, unless this host has that node's too.
-    fn begin(&self, attempt: &Attempt, place: Place) -> Result<()> {
-        let brought = attempt.resumed.as_ref().and_then(|it| self.folder_in(it)).filter(|_| place.brings_folder);
-        let own = self.state.folder(attempt.placement.id, Some(place.node));
+    fn begin(&self, attempt: &Attempt, node: usize, brought: Option<NodeDir>) -> Result<()> {
+        let own = self.state.folder(attempt.placement.id, Some(node));
         if let Some(brought) = brought
             && own.mark()?.is_none()
         {
             brought.move_to(&own)?;
         }
-        attempt.begin(self.state, place.node)
+        attempt.begin(self.state, node)
     }
 
-    /// Chooses one of a job's folders, so that the tasks of a host between them choose all that it has.
-    fn folder_in<'a>(&self, Found { folders, .. }: &'a Found) -> Option<&'a NodeDir> {
+    /// Chooses one of a job's folders, so that the tasks of a host between them choose all that it has, or else the latest.
+    fn folder_in<'a>(&self, job: &'a Found) -> Option<&'a NodeDir> {
+        let Step { tasks_here, task, local_task, .. } = *self.step;
+        let mut folders = Vec::from_iter(&job.folders);
+        if folders.len() > tasks_here
+            && let Some(older) = self.left_behind(job)
+        {
+            folders.sort_by_key(|it| older.contains(&it.node));
+            folders.truncate(tasks_here.max(folders.len() - older.len()));
+        }
         // With more folders than tasks, the hosts probably share them.
-        let own = folders.iter().find(|it| folders.len() > self.step.tasks_here && it.node == Some(self.step.task));
-        own.or_else(|| folders.get(self.step.local_task.checked_rem(folders.len())?))
+        let own = folders.iter().find(|it| folders.len() > tasks_here && it.node == Some(task));
+        own.or_else(|| folders.get(local_task.checked_rem(folders.len())?)).copied()
+    }
+
+    /// The nodes whose folders here were not in the job's last team, if that has had any here and no other host has shared them.
+    fn left_behind(&self, Found { folders, last_team, .. }: &Found) -> Option<Vec<Option<usize>>> {
+        let (disk, mut older) = (self.disk_name(), Vec::new());
+        last_team.disks.values().find(|it| **it == disk)?;
+        for folder in folders {
+            match self.claim(folder) {
+                Ok(it) if last_team.disks.get(&it.folder).is_some_and(|it| *it != disk) => return None,
+                Ok(it) if last_team.has(it.folder, &disk, it.epoch) => {}
+                _ => older.push(folder.node),
+            }
+        }
+        Some(older)
     }
 
     fn claim(&self, folder: &NodeDir) -> Result<Claim> {

@@ -188,7 +188,12 @@ impl PeerList {
         let loss = (resumed.is_none() && earlier.is_some_and(|it| it.has_streams))
             .then(|| "the job starts afresh, so any reads that were submitted to it have to be sent again".to_owned());
 
-        let claims = if resumed.is_some() { claims } else { Vec::new() };
+        let mut claims = if resumed.is_some() { claims } else { Vec::new() };
+        // A task that does not keep its folder's number may find an older folder of its host under the new one.
+        let is_older = |task: usize, it: Claim| {
+            resumed.is_some_and(|job| !job.last_team.has(it.folder, &all[&task].disk, it.epoch))
+        };
+        claims.sort_by_key(|(task, it)| (is_older(*task, *it), *task != it.node));
         let places = number_nodes(&Vec::from_iter(all.keys().copied()), claims, needs.tasks);
         let mut peers = vec![NOWHERE.to_owned(); needs.tasks];
         places.iter().for_each(|(task, place)| peers[place.node].clone_from(&all[task].address));
@@ -322,10 +327,8 @@ fn goes_on(
     let absent =
         Vec::from_iter(current.disks.iter().filter(|disk| !here.contains(disk)).map(|disk| host_of_disk(disk)));
     let last = &current.last_team.disks;
-    // A folder gets another number if its record is lost.
     let is_up_to_date = |(task, it): &(usize, Claim)| {
-        let was_in_last_team = last.iter().any(|(&folder, disk)| folder == it.folder || *disk == all[task].disk);
-        it.has_all_closings || it.epoch.is_some() && was_in_last_team
+        it.has_all_closings || current.last_team.has(it.folder, &all[task].disk, it.epoch)
     };
     let trouble = "the job may have saved reads that cannot be read again";
     match has_manifest {
@@ -349,11 +352,10 @@ fn goes_on(
     }
 }
 
-/// Gives each folder to one of the tasks that claim it, under its old number unless another folder has that too. The
+/// Gives each folder to the first task that claims it, under its old number unless an earlier claim has that too. The
 /// other tasks get their own numbers if those are free, or else what is left.
 fn number_nodes(present: &[usize], mut claims: Vec<(usize, Claim)>, nodes: usize) -> BTreeMap<usize, Place> {
     let (mut free, mut folders) = (BTreeSet::from_iter(0..nodes), BTreeSet::new());
-    claims.sort_by_key(|(task, claim)| *task != claim.node);
     claims.retain(|(_, claim)| folders.insert(claim.folder));
     let wishes = claims.iter().map(|(task, claim)| (*task, Some(claim.node)));
     let wishes = wishes.chain(present.iter().map(|&task| (task, Some(task))));

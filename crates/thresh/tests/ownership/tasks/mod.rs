@@ -173,6 +173,39 @@ fn nor_does_a_host_that_was_lost_within_the_last_step() {
     assert_resumes(&sandbox, 2, &[2, 3, 4]);
 }
 
+#[test]
+fn a_host_that_has_had_more_tasks_goes_on_from_its_latest_folder() {
+    for (first, second, third) in [(&[3, 3][..], &[3, 4][..], &[1, 3][..]), (&[3, 3, 4], &[3, 4, 5], &[1, 3, 4])] {
+        let sandbox = sandbox();
+        drop(start_streams(&sandbox, 0, first));
+        interrupt(&sandbox, 1, second, "0.fq");
+        assert_resumes(&sandbox, 2, third);
+    }
+}
+
+#[test]
+fn its_older_folder_does_not_stand_in_for_that() {
+    let sandbox = sandbox();
+    drop(start_streams(&sandbox, 0, &[3, 3]));
+    interrupt(&sandbox, 1, &[3, 4], "0.fq");
+    fs::remove_dir_all(sandbox.path("host-3/state/job-*/node-0")).unwrap();
+    assert_refused(&sandbox, 2, &[1, 3], "", "only older folders; resume it on n3,n4 ");
+    assert_resumes(&sandbox, 3, &[3, 4]);
+}
+
+/// Host 1 has an older folder of the same node as host 3's latest, and host 3 has an older one of the other node.
+#[test]
+fn nor_does_it_if_another_host_brings_a_folder_of_the_same_node() {
+    let sandbox = sandbox();
+    drop(start_streams(&sandbox, 0, &[3, 3]));
+    for (step, hosts) in [(1, [3, 4]), (2, [1, 4])] {
+        let _tasks = start_streams(&sandbox, step, &hosts);
+        sandbox.run("submit -o out --stream late --no-close 1.fq");
+    }
+    interrupt(&sandbox, 3, &[3, 4], "0.fq");
+    assert_resumes(&sandbox, 4, &[1, 3]);
+}
+
 /// Tasks that are cancelled end moments apart, so one may note itself in a team that goes no further.
 #[test]
 fn a_team_that_only_one_member_has_begun_leaves_no_host_behind() {

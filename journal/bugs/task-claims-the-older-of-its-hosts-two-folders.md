@@ -1,0 +1,17 @@
+# A task claimed the older of its host's two folders
+
+**Found by.** An independent tester of the jobs of `srun`, a model. `4d8eec97` has it too.
+
+**How it showed.** A stream job with a `--state-dir` on the hosts' own disks ran with both tasks on n3, then on n3 and n4, which closed a stream, and then on n1 and n3.
+The third step had forgotten that stream, acknowledged other reads for it, and succeeded. With three tasks, it failed for want of batches that n3 had.
+
+**Cause.** A task chose among its host's folders by its own number. And any folder passed for one of the last team if its disk had been in that, since a folder gets another number if its record is lost.
+
+**Fix.** A host with more folders than tasks takes those of the last team first. Hosts that share their folders still go by the task's number, and know that by a folder which the team had on another host.
+A folder passes by its disk only if its manifest has that team's epoch. And of two folders of one node, the later keeps its number: under another, its task would have opened the older folder beside it.
+
+To go by the epoch alone would be simpler. But where hosts share their folders, all tasks would then claim the same few, and the rest would count as stranded.
+
+**Test.** `a_host_that_has_had_more_tasks_goes_on_from_its_latest_folder`, and the two after it.
+
+**Cost.** None. `4d8eec97` noted no teams, so the first step after an upgrade still chooses by number.
