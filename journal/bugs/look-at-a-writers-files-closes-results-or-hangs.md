@@ -6,11 +6,11 @@
 
 **Cause.** Every file that a writer named or had open counted as an input, and reading waited for the walk to each.
 
-**Fix.** A file counts only if it begins like reads, a compressed file or an archive. Another tester, a model, found that tar and zip had been left out at first. The look has a thread of its own, for which reading waits two seconds at most.
+**Fix.** Programs and plain text do not count. At first only what began like reads or a compressed file did, and another tester, a model, found that tar and zip had been left out. The look has a thread of its own, for which reading waits two seconds at most.
 The search of `/proc` is not within those, since on a busy host the writers could end before they were found.
 
-That [brought two regressions](short-private-file-in-a-pipe-gets-open-results.md).
+Adding those [brought two regressions](short-private-file-in-a-pipe-gets-open-results.md).
 
 **Test.** `a_writers_own_script_closes_no_results_and_holds_nothing_up_if_it_hangs`.
 
-**Cost.** Files behind one that hangs are not seen, and neither are reads in a format that thresh does not know.
+**Cost.** Files behind one that hangs are not seen.

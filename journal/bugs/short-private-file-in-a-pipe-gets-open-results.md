@@ -6,8 +6,11 @@
 
 **Cause.** The look demanded 512 bytes of a file, and took all that began with `PK` for an archive of reads.
 
-**Fix.** It takes as many as there are. A zip file needs its whole signature, and does not count if its first entry is that of a program.
+**Fix.** It takes as many as there are. A zip file does not count if its first entry is that of a program.
+
+The tester then piped reads from encrypted files, SAM without a header and old forms of tar, and got open results again. A list of what counts cannot be complete, so the rule was turned round:
+every file counts but programs, and text that has no bases and does not begin like reads.
 
 **Test.** `a_writers_file_closes_the_results_if_it_may_hold_reads_however_short_it_is`.
 
-**Cost.** A private zip file with a program that begins otherwise still closes the results, which is the safe side.
+**Cost.** Any other private binary file of a writer's in such a folder closes the results too, which is the safe side.

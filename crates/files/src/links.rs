@@ -24,7 +24,7 @@ use crate::rights::{self, Right};
 
 /// The most symbolic links that are followed for one path. Linux has the same limit.
 pub(crate) const MOST_LINKS: usize = 40;
-/// So many first bytes tell what a file is. A tar file needs the most.
+/// So many first bytes tell what a file is.
 const HEAD_BYTES: u64 = 512;
 /// A file may be replaced between the walk to it and its opening.
 const MOST_WALKS: usize = 20;

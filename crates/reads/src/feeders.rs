@@ -10,15 +10,14 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use crate::compression::Codec;
 use crate::writers::{entries, writers_of, writes_to};
 
 /// The writers are looked at whenever so much has been read. They cannot be further ahead than their pipes hold.
 const BYTES_PER_LOOK: usize = 4 << 20;
 /// Reading waits no longer for the look at the files, since any of those may be on a filesystem that hangs.
 const TIME_TO_LOOK: Duration = Duration::from_secs(2);
-/// Where the first block of a tar file says that it is one.
-const TAR_MAGIC: usize = 257;
+/// No word has so many letters that could all be bases.
+const FEWEST_BASES: usize = 20;
 /// Where a zip file has the name of its first entry, which shows a program in Java or Python.
 const FIRST_NAME_IN_ZIP: usize = 30;
 
@@ -96,11 +95,13 @@ fn children_of(pid: i32) -> Vec<i32> {
     children.split_whitespace().filter_map(|it| it.parse().ok()).collect()
 }
 
-/// Whether a file's first block is that of reads, or of an archive that may hold them. A writer's own script may be private too.
+/// Reads may be wrapped in any way. So every file may hold them, unless its first block is that of a program, or text without bases.
 fn may_be_reads(head: &[u8]) -> bool {
     let has = |at: usize, texts: &[&str]| texts.iter().any(|it| head.get(at..at + it.len()) == Some(it.as_bytes()));
-    Codec::detect(head) != Codec::Plain
-        || has(0, &["@", ">", "CRAM", "NCBI"])
-        || has(0, &["PK\x03\x04"]) && !has(FIRST_NAME_IN_ZIP, &["META-INF/", "__main__.py"])
-        || has(TAR_MAGIC, &["ustar"])
+    let is_program =
+        has(0, &["#!", "\x7fELF"]) || has(0, &["PK\x03\x04"]) && has(FIRST_NAME_IN_ZIP, &["META-INF/", "__main__.py"]);
+    let is_binary = head.iter().any(|it| it.is_ascii_control() && !it.is_ascii_whitespace());
+    let has_bases = head.split(|it| !b"ACGTNacgtn".contains(it)).any(|run| run.len() >= FEWEST_BASES);
+    let is_marked = [&b"@"[..], b">", b"-----BEGIN"].iter().any(|it| head.trim_ascii_start().starts_with(it));
+    !is_program && (is_binary || has_bases || is_marked)
 }

@@ -92,13 +92,16 @@ fn a_writers_own_script_closes_no_results_and_holds_nothing_up_if_it_hangs() {
 #[test]
 fn a_writers_file_closes_the_results_if_it_may_hold_reads_however_short_it_is() {
     let zip = |name: &str| format!("PK\x03\x04{:026}{name}{:600}", 0, "");
-    let others = [zip("META-INF/MANIFEST.MF"), zip("__main__.py"), format!("PKG={:600}", ""), String::new()];
-    let cases =
-        [">a\nACGT\n".to_owned(), zip("lane.fq")].map(|it| (it, 0)).into_iter().chain(others.map(|it| (it, 0o044)));
+    let sam = format!("r\t4\t*\t0\t0\t*\t*\t0\t0\t{}\t*\n", "ACGT".repeat(9));
+    let reads =
+        [">a\nACGT\n", &zip("lane.fq"), "\n@r\nACGT\n+\nIIII\n", &sam, "Salted__\x01\x17", "-----BEGIN PGP MESSAGE"];
+    let script = "#!/bin/sh\ncutadapt -a AGATCGGAAGAGCACACGTCTGAAC";
+    let others = [&zip("META-INF/MANIFEST.MF"), &zip("__main__.py"), "PKG=/opt\n", script, "a.fq\r\nb.fq\r\n", ""];
+    let cases = reads.map(|it| (it, 0)).into_iter().chain(others.map(|it| (it, 0o044)));
     beside_a_neighbour(PROJECT, |sandbox| {
         write(sandbox, "many.fq", &sandbox.read("0.fq").repeat(200), USER, 0o644);
         for (number, (text, rights)) in cases.clone().enumerate() {
-            write(sandbox, "out/private", &text, USER, 0o600);
+            write(sandbox, "out/private", text, USER, 0o600);
             let mut shell = std::process::Command::new("bash");
             let script = format!(r#"cat many.fq < out/private | "$0" {ASSEMBLE} -o out/{number} -"#);
             shell.args(["-c", &script]).arg(sandbox.command("").get_program()).uid(USER).gid(GROUP);
