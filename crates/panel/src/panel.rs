@@ -51,7 +51,8 @@ impl Panel {
                     if may_be_header { ". If this is a header, call its columns `sample` and `table`" } else { "" };
                 io::Error::new(error.kind(), format!("{place}: {error}{hint}"))
             })?;
-            let input = Input::of(&name, &folder, saved, min_count).map_err(refusal)?;
+            let input = Input::of(&name, &folder, saved, min_count)
+                .map_err(|error| io::Error::new(error.kind(), format!("{place}: {error}")))?;
             let (first, k) = (&inputs.first().unwrap_or(&input).saved, input.saved.description.k);
             if k != first.description.k {
                 let (other, other_k) = (first.folder.display(), first.description.k);
@@ -106,25 +107,25 @@ impl Panel {
 }
 
 impl Input {
-    fn of(name: &str, folder: &str, saved: Saved, wanted: Option<u64>) -> Result<Self, Refusal> {
+    fn of(name: &str, folder: &str, saved: Saved, wanted: Option<u64>) -> io::Result<Self> {
         if saved.folder.to_str().is_none() {
-            return Err(format!("{} is not valid UTF-8; rename it", saved.folder.display()));
+            return refuse(format!("{} is not valid UTF-8; rename it", saved.folder.display()));
         }
         let samples = match saved.description.contents {
             Contents::Table { min_count: least, max_count, auto_min_count, is_in_doubt } => {
                 if wanted.is_none() && is_in_doubt {
-                    return Err(format!("{folder} {IN_DOUBT}"));
+                    return refuse(format!("{folder} {IN_DOUBT}"));
                 }
                 let min_count = wanted.unwrap_or(auto_min_count.max(least));
                 if !(least..=max_count.into()).contains(&min_count) {
-                    return Err(format!(
+                    return refuse(format!(
                         "{folder} has only counts from {least} to {max_count}, and the threshold is {min_count}; give \
                          a --min-count among those, or count it again. For a threshold that only some samples get, merge \
                          those first, and list their matrix"
                     ));
                 }
                 if wanted.is_none() && min_count > least && !saved.vouches_for(min_count) {
-                    return Err(format!(
+                    return refuse(format!(
                         "{folder} lacks its {RECEIPT}, and no {SPECTRUM} there confirms its threshold of {min_count}, which \
                          may be damaged; restore its files, count it again, or give --min-count"
                     ));
@@ -132,7 +133,7 @@ impl Input {
                 vec![Sample { name: name.to_owned(), min_count, kmers: 0 }]
             }
             Contents::Matrix { min_samples: 1.., .. } => {
-                return Err(format!(
+                return refuse(format!(
                     "{folder} was filtered by --min-samples, and lacks k-mers that other samples may have; list its \
                      tables, or merge them again without that option"
                 ));
@@ -140,7 +141,7 @@ impl Input {
             Contents::Matrix { ref samples, .. } => as_named(samples, &saved.folder.join(SAMPLE_NAMES))?,
         };
         match samples.iter().find(|sample| wanted.is_some_and(|wanted| wanted != sample.min_count)) {
-            Some(Sample { name, min_count, .. }) => Err(format!(
+            Some(Sample { name, min_count, .. }) => refuse(format!(
                 "`{name}` was merged into {folder} with a threshold of {min_count}; leave out --min-count, or list its table"
             )),
             None => Ok(Self { saved, samples }),
@@ -149,21 +150,28 @@ impl Input {
 }
 
 /// Gives the samples of a matrix the names in its list, which the user may have corrected.
-fn as_named(samples: &[Sample], list: &Path) -> Result<Vec<Sample>, Refusal> {
-    let text =
-        reader::open(list).and_then(|file| io::read_to_string(file).map_err(|error| reader::unreadable(list, error)));
-    let text = text.map_err(|error| error.to_string())?;
+fn as_named(samples: &[Sample], list: &Path) -> io::Result<Vec<Sample>> {
+    let text = io::read_to_string(reader::open(list)?).map_err(|error| reader::unreadable(list, error))?;
     let names =
         Vec::from_iter(text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|name| !name.is_empty()));
     if names.len() != samples.len() {
-        return Err(format!("{} has {} names for {} samples; restore it", list.display(), names.len(), samples.len()));
+        return refuse(format!(
+            "{} has {} names for {} samples; restore it",
+            list.display(),
+            names.len(),
+            samples.len()
+        ));
     }
     if names.iter().any(|name| name.contains(char::is_control)) {
-        return Err(format!("a name in {} has a tab or another control character; remove that", list.display()));
+        return refuse(format!("a name in {} has a tab or another control character; remove that", list.display()));
     }
     let named = |(sample, name): (&Sample, &str)| match sample.word() == name {
         true => sample.clone(),
         false => Sample { name: name.to_owned(), ..*sample },
     };
     Ok(samples.iter().zip(names).map(named).collect())
+}
+
+fn refuse<T>(why: Refusal) -> io::Result<T> {
+    Err(io::Error::other(why))
 }

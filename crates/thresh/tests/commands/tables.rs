@@ -230,6 +230,10 @@ fn a_table_on_a_failing_disk_is_worth_another_try() {
     for args in ["matrix --samples sheet -o out", "dump t1"] {
         assert_eq!(sandbox.command(args).output().unwrap().status.code(), Some(75), "{args}");
     }
+    sandbox.write("sheet", "a,t0");
+    sandbox.run(&format!("matrix {SMALL} --samples sheet -o group"));
+    shell(&sandbox, "ln -sf /proc/self/mem group/kmers.names; echo g,group > sheet");
+    assert_eq!(sandbox.command("matrix --samples sheet -o out").output().unwrap().status.code(), Some(75));
 }
 
 #[test]
