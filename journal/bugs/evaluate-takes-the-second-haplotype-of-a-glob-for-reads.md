@@ -15,6 +15,7 @@ If its sequences are many and not sorted, the next files count with it whose pat
 | Refuse the next file if it has under twice the letters | Alternate contigs before far longer primary ones passed, and thin lanes of short reads were refused |
 | Judge all long files together, wherever they stand | Real long reads lifted a second assembly over the line. One ultra-long read, or a last file of four reads, was refused |
 | Call lengths even by their spread alone | The first 4 MB of an assembly that is sorted by length are even. Three such files gave a QV of 99 for 30 |
+| Call only a strict descent sorted | Polishing swaps neighbours, and some tools put the shortest first. Now 16 lengths that lie far apart must ascend or descend, and such a file is suspected even if it begins with short ones |
 | Weigh only the first file of uneven lengths, and refuse it beside a pipe | 25x of Nanopore reads were refused in 15 files, or beside a pipe. `4d8eec97` took them |
 
 **Test.** `an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_are_not`, `nanopore_reads_may_follow_the_assembly_in_many_files_or_beside_a_pipe` and `what_is_no_assembly_is_refused_by_name`.

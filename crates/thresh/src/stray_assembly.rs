@@ -21,6 +21,8 @@ const LONGEST_MERGED_PAIR: usize = 1000;
 const LETTERS_PER_LONGEST: usize = 5;
 /// A run of long reads of uneven lengths has at least one in so many of all reads' letters. An assembly beside 20x has fewer.
 const LETTERS_PER_LONG: u64 = 12;
+/// About so many lengths, evenly apart, show whether a file is sorted.
+const COMPARED_LENGTHS: usize = 16;
 /// Nothing says how many reads a pipe has. It counts as so many times the assembly.
 const DEPTH_OF_A_PIPE: u64 = 100;
 
@@ -98,15 +100,25 @@ impl File {
         Some(Self { letters, lengths })
     }
 
+    /// Whether it has long sequences, or is sorted and may have them further on.
     fn has_long(&self) -> bool {
-        self.lengths.iter().any(|&length| length > LONGEST_MERGED_PAIR)
+        self.lengths.iter().any(|&length| length > LONGEST_MERGED_PAIR) || self.is_sorted()
     }
 
-    /// Whether its sequences are many, and not sorted as many assemblers leave their contigs.
+    /// Whether it is sorted by length, either way, as many assemblers leave their contigs. Polishing may have swapped neighbours.
+    fn is_sorted(&self) -> bool {
+        // The last may be cut.
+        let whole = self.lengths.split_last().map_or(&[][..], |it| it.1);
+        let mut some = Vec::from_iter(whole.iter().step_by((whole.len() / COMPARED_LENGTHS).max(1)));
+        let compared = some.len().max(COMPARED_LENGTHS / 2);
+        some.dedup();
+        2 * some.len() > compared && (some.is_sorted() || some.iter().rev().is_sorted())
+    }
+
+    /// Whether its sequences are many, and not sorted.
     fn is_like_reads(&self) -> bool {
-        let (lengths, sum) = (&self.lengths, self.lengths.iter().sum());
-        let are_sorted = lengths.is_sorted_by(|a, b| a >= b) && lengths.first() > lengths.get(lengths.len() / 2);
-        !are_sorted && lengths.iter().all(|it| LETTERS_PER_LONGEST * it < sum)
+        let sum = self.lengths.iter().sum();
+        !self.is_sorted() && self.lengths.iter().all(|it| LETTERS_PER_LONGEST * it < sum)
     }
 
     /// Whether the standard deviation of their lengths is under half of the mean, as for HiFi reads.

@@ -376,8 +376,11 @@ fn an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_
     write("alternate.fa", vec![60_000]);
     write("primary.fa", vec![300_000]);
     write("pieces.fa", Vec::from_iter((1..100).map(|it| it * it)));
-    write("hifi.fa", Vec::from_iter((0..40).map(|it| 11_000 + 200 * it)));
+    write("hifi.fa", Vec::from_iter((0..40).map(|it| 11_000 + 200 * (it * 17 % 40))));
     write("sorted.fa", Vec::from_iter((0..40).map(|it| 18_800 - 200 * it)));
+    write("polished.fa", Vec::from_iter((0..80).map(|it| 8000 - 5 * it + it % 2 * 7)));
+    write("ascending.fa", Vec::from_iter((0..40).map(|it| 11_000 + 200 * it)));
+    write("crumbs.fa", Vec::from_iter(200..600));
     write("nanopore.fa", Vec::from_iter((1..170).map(|it| it * it)));
     write("scaffolds.fa", Vec::from_iter((1..100).map(|it| it * it + 1)));
     write("ultra.fa", [vec![900_000], Vec::from_iter((1..120).map(|it| it * it))].concat());
@@ -388,6 +391,9 @@ fn an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_
         (format!("alternate.fa short.fa pieces.fa {pairs}"), "pieces.fa"),
         (format!("primary.fa pieces.fa scaffolds.fa {pairs}"), "pieces.fa"),
         (format!("alternate.fa sorted.fa {pairs}"), "sorted.fa"),
+        (format!("alternate.fa polished.fa {pairs}"), "polished.fa"),
+        (format!("alternate.fa ascending.fa {pairs}"), "ascending.fa"),
+        (format!("alternate.fa crumbs.fa {pairs}"), "crumbs.fa"),
         ("primary.fa pieces.fa hifi.fa".to_owned(), "pieces.fa"),
         ("alternate.fa pieces.fa -".to_owned(), "pieces.fa"),
     ] {
