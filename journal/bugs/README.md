@@ -14,6 +14,7 @@ not in this repository, since the tests have taken their place.
 - [Archived long reads took a sound table out of the matrix](archived-long-reads-take-a-sound-table-out-of-the-matrix.md)
 - [An array of many units at the end of a chromosome was called a circular organelle](array-at-the-end-of-a-chromosome-is-called-circular.md)
 - [An array of twelve units was again written as one](array-of-twelve-units-is-again-written-as-one.md)
+- [An assembly in FASTQ, or thin HiFi reads, lost the k-mers that they have once](assembly-in-fastq-passes-for-reads.md)
 - [An assembly that is named after its reads passes for reads](assembly-named-after-its-reads-passes-for-reads.md)
 - [The assembly of a named job was judged by the last sample's kept reads](assembly-of-a-named-job-is-judged-by-the-last-samples-reads.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
@@ -183,6 +184,7 @@ not in this repository, since the tests have taken their place.
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
 - [A disk that failed as its node started gave exit code 1](failing-disk-at-the-start-asks-for-no-retry.md)
 - [One error of a disk made `matrix` exit with 1](failing-disk-refuses-a-matrix.md)
+- [A failing disk under a group's names asked for no retry](failing-disk-under-a-groups-names-asks-for-no-retry.md)
 - [A node exited with 75 though its job had just put the contigs in its OUT](failing-node-misses-a-success-while-it-stays.md)
 - [An `scontrol` that failed made a task ignore `srun --mem` without a word](failing-scontrol-hides-the-memory-of-a-step-without-a-word.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
@@ -749,6 +751,7 @@ not in this repository, since the tests have taken their place.
 - [A refused sample passed for finished after a killed job](workflow-does-not-retry-a-refused-sample-after-a-killed-job.md)
 - [The workflow dropped a row whose first cell began with a hash](workflow-drops-a-row-whose-first-cell-begins-with-a-hash.md)
 - [The workflow dropped archived samples for want of a reference or a spectrum](workflow-drops-archived-cram-samples-when-their-reference-moves.md)
+- [The workflow dropped reads in a column without a heading](workflow-drops-reads-in-a-column-without-a-heading.md)
 - [A stray quote in a note swallowed the workflow's samples](workflow-drops-the-rows-after-a-stray-quote-in-a-note.md)
 - [The workflow dropped the samples above the header](workflow-drops-the-samples-above-the-header.md)
 - [A dry run made an archived sample fail for good](workflow-dry-run-makes-an-archived-sample-fail-for-good.md)

@@ -9,5 +9,3 @@
 **Fix.** Only the endings of compression are passed over. Any other unknown ending gives an unknown format, as a pipe does.
 
 **Test.** `only_the_last_ending_but_for_compression_gives_the_format`. The tester's script shows the bug without the fix, and holds with it.
-
-**What is left.** HiFi reads in FASTQ at 2x, of a genome with 40% of repeats, get the threshold 2 with the warning `low-coverage`, where `4d8eec97` gave 1. No fix was tried.

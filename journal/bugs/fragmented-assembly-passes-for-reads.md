@@ -12,5 +12,6 @@
 
 **Cost.** FASTA that may be either [is refused by a matrix](../thresholds-of-assemblies.md#doubt) without `--min-count`. Of 150 fresh assemblies that was 19, most with contigs of under 1 kb.
 
-**What is left.** 5 of those 150 still pass for reads. All are in equal pieces of 250 bases, with 80% repeats or more, and look just like deep short reads with a contaminant.
-[A script](../../tests/known/panels/repetitive-assembly-in-short-pieces-passes-for-reads.sh) is expected to fail.
+**Pieces as short as reads.** With 80% repeats or more, pieces of up to 301 bases look just like deep short reads with a contaminant. Both are now in doubt under `--min-count 1`.
+Of 60 fresh assemblies in pieces of 150 to 700 bases, 12 passed for reads before, and one does now, with 95% repeats. Of 60 sets of single short reads in FASTA, 6 are refused, for a contaminant.
+`a_repetitive_assembly_in_short_pieces_does_not_pass_for_reads` tests that.

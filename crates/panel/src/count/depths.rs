@@ -14,6 +14,8 @@ const GREATEST_PLOIDY: u64 = 8;
 const POLYPLOID: RangeInclusive<u64> = UNIQUE_DEPTH + 1..=GREATEST_PLOIDY;
 /// Any further copies in a polyploid are nearly alike, and make few singletons.
 const MOST_SUBGENOMES: u64 = 4;
+/// The depths of thin reads that overlap. Greater ones are often of repeats, whose copies differ as errors would.
+const THINLY_READ: RangeInclusive<u64> = UNIQUE_DEPTH + 1..=4;
 /// In most assemblies, more than one window in so many has no repeat.
 const WINDOWS_PER_GENE: usize = 50;
 /// In the most repetitive, one in so many has none.
@@ -45,14 +47,9 @@ impl Depths {
     /// Whether they leave no real doubt of that.
     pub fn show_an_assembly(&self) -> bool {
         let is_likely = self.have_a_ploidy() || self.unique() == Unique::Genes;
-        let is_spike = |depth| {
-            let own = self.at(depth..=depth);
-            self.are_some(own / 2) && own > self.at(1..=depth - 1).max(4 * self.at(depth + 1..=depth + 2))
-        };
-        let [long, flanked] = self.long_and_flanked();
         is_likely && (1..=GREATEST_PLOIDY).any(|depth| self.fall_after(1..=depth))
-            || POLYPLOID.into_iter().any(is_spike)
-            || self.are_some(flanked) && 3 * flanked > long
+            || POLYPLOID.into_iter().any(|depth| self.have_a_spike_at(depth))
+            || self.have_genes_among_repeats()
     }
 
     /// Whether they leave no real doubt of reads, if those are the likelier.
@@ -66,16 +63,43 @@ impl Depths {
         !POLYPLOID.into_iter().any(is_like_ploidy) && (lack_genes || are_noisy || self.unique() == Unique::Contaminants)
     }
 
+    /// Whether one ploidy stands far above the depths around it.
+    pub fn have_a_spike(&self) -> bool {
+        (1..=GREATEST_PLOIDY).any(|depth| self.have_a_spike_at(depth))
+    }
+
+    fn have_a_spike_at(&self, depth: u64) -> bool {
+        let own = self.at(depth..=depth);
+        self.are_some(own / 2) && own > self.at(1..=depth - 1).max(4 * self.at(depth + 1..=depth + 2))
+    }
+
     /// Whether one ploidy is the depth of most.
     pub fn are_mostly_equal(&self) -> bool {
         (1..=GREATEST_PLOIDY).any(|depth| 2 * self.at(depth..=depth) > self.0.len())
     }
 
-    /// Whether most are shallow, and those that overlap others have few singletons.
+    /// Whether most are shallow but for repeats, and those that overlap others have few singletons.
     pub fn are_thin_and_accurate(&self) -> bool {
-        let overlapping = self.0.iter().filter(|it| POLYPLOID.contains(&it.own.greatest));
+        let are_thin = 3 * self.at(1..=GREATEST_PLOIDY) > 2 * self.0.len() || self.have_genes_among_repeats();
+        are_thin && self.percent_of_singletons() <= 25
+    }
+
+    /// Whether those that overlap a few others have mostly singletons.
+    pub fn are_noisy(&self) -> bool {
+        self.percent_of_singletons() > 50
+    }
+
+    /// Among the k-mers of the windows that overlap a few others.
+    fn percent_of_singletons(&self) -> u64 {
+        let overlapping = self.0.iter().filter(|it| THINLY_READ.contains(&it.own.greatest));
         let [present, kmers] = overlapping.fold([0, 0], |sums, it| [sums[0] + it.own.present, sums[1] + it.kmers]);
-        3 * self.at(1..=GREATEST_PLOIDY) > 2 * self.0.len() && 4 * present >= 3 * kmers
+        100 * kmers.saturating_sub(present) / kmers.max(1)
+    }
+
+    /// Whether a third of the unique windows have a repeat at an end of their sequence.
+    fn have_genes_among_repeats(&self) -> bool {
+        let [long, flanked] = self.long_and_flanked();
+        self.are_some(flanked) && 3 * flanked > long
     }
 
     /// Whether some are as shallow as the genes of an assembly, and have a repeat in their sequence, as no thin contaminant has.

@@ -62,18 +62,25 @@ impl Singletons {
         if 2 * survey.scaffold_bases > summary.bases {
             return Ok(Self::TRUE);
         }
-        // A batch keeps only this of the qualities. Contigs have none, and accurate reads seldom end so.
-        if summary.pairs > 0 || 3 * survey.fading_bases > summary.bases {
+        // A batch keeps only this of the qualities. Accurate reads seldom end so, and only polished contigs have any.
+        let (do_fade, are_long) = (3 * survey.fading_bases > summary.bases, 2 * survey.contig_bases > summary.bases);
+        if summary.pairs > 0 || do_fade && !are_long {
             return Ok(Self::ERRORS);
         }
         let depths = Depths(survey.count(context.team, lists, k, 2, Window::ends)?);
         let are_true = depths.are_likelier_of_an_assembly();
         Ok(if format == Format::WithQualities || survey.fading_bases > 0 {
-            let are_few_or_contigs = depths.are_mostly_equal() || are_true && depths.are_thin_and_accurate();
-            Self { are_true: summary.bases > LEAST_LONG_READ * summary.reads && are_few_or_contigs, is_sure: true }
+            let may_be_true = !do_fade && summary.bases > LEAST_LONG_READ * summary.reads;
+            let are_few_or_contigs = are_true && (depths.have_a_spike() || depths.are_thin_and_accurate());
+            if may_be_true && (depths.are_mostly_equal() || are_few_or_contigs) {
+                Self::TRUE
+            } else {
+                let are_in_doubt = may_be_true && !depths.are_noisy() || are_long && depths.show_an_assembly();
+                Self { are_true: false, is_sure: !(are_true && are_in_doubt) }
+            }
         } else if is_short {
-            Self { are_true: false, is_sure: !depths.show_an_assembly() }
-        } else if depths.show_an_assembly() || 2 * survey.contig_bases > summary.bases && depths.have_genes() {
+            Self { are_true: false, is_sure: !are_true && !depths.show_an_assembly() }
+        } else if depths.show_an_assembly() || are_long && depths.have_genes() {
             Self::TRUE
         } else {
             Self { are_true, is_sure: !are_true && depths.show_reads() }

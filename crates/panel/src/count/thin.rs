@@ -1,7 +1,8 @@
 //! Tells whether the threshold that follows the peak of a spectrum would leave out much true sequence.
 //!
 //! Up to about 5x a genome has no valley of its own, and the peak is that of its repeats or of an organelle. Errors lie beside
-//! solid k-mers, whereas a read of a thin gene has none. A thin contaminant looks the same, and is kept unless it is a trace.
+//! solid k-mers, whereas a read of a thin gene has none. A thin contaminant looks the same, and is kept unless it is a trace,
+//! or the solid k-mers are those of a whole genome.
 //! journal/bugs/matrix-loses-every-gene-of-a-thinly-read-plant.md has the figures.
 
 use std::ops::Range;
@@ -19,6 +20,14 @@ const SOLID_PER_THIN: u64 = 6;
 const READS_PER_TRACE: u128 = 25;
 /// With its singletons, it also has under so many times the solid k-mers, whereas a nucleus dwarfs its plastid.
 const TRACE_PER_SOLID: u64 = 2;
+/// The same two limits for a contaminant beside a genome.
+const READS_PER_CONTAMINANT: u128 = 4;
+const CONTAMINANT_PER_SOLID: u64 = 20;
+/// No plastid has so many k-mers.
+const LEAST_GENOME_KMERS: u64 = 180_000;
+/// In the reads of a deep genome, so many k-mers are solid for each error that recurs. In those of the repeats of a thin one,
+/// each copy's variants recur too.
+const SOLID_PER_RECURRENT: u64 = 30;
 
 /// Whether too much sequence has only these counts, which the threshold would leave out. The whole team must call this, each node with its own k-mers.
 pub(super) fn would_lose_sequence(
@@ -33,7 +42,8 @@ pub(super) fn would_lose_sequence(
         return Ok(false);
     }
     // One error can spoil all k-mers of a read that is under twice as long as they are.
-    let windows = Survey::of(context, k)?.count(context.team, lists, k, least, Window::variants)?;
+    let survey = Survey::of(context, k)?;
+    let windows = survey.count(context.team, lists, k, least, Window::variants)?;
     let drawn: u128 = windows.iter().map(|it| u128::from(it.times * it.kmers)).sum();
     let thin = windows.iter().filter(|it| it.own.greatest.max(it.companion.greatest) < threshold);
     let exceed = |allowed: u64, kmers: &dyn Fn(&CountedWindow) -> u64| {
@@ -42,7 +52,22 @@ pub(super) fn would_lose_sequence(
     };
     let singletons = |it: &CountedWindow| it.kmers.saturating_sub(it.own.present) * ONE_KMER / (least - 1);
     let thin_drawn: u128 = thin.clone().map(|it| u128::from(it.times * it.kmers)).sum();
-    let is_trace = READS_PER_TRACE * thin_drawn < drawn
-        && !exceed(TRACE_PER_SOLID * solid, &|it| it.own.distinct + singletons(it));
-    Ok(!is_trace && exceed(solid / SOLID_PER_THIN, &|it| it.own.distinct))
+    let is_under = |reads_per_thin, per_solid: u64| {
+        reads_per_thin * thin_drawn < drawn && !exceed(per_solid * solid, &|it| it.own.distinct + singletons(it))
+    };
+    if is_under(READS_PER_TRACE, TRACE_PER_SOLID) || !exceed(solid / SOLID_PER_THIN, &|it| it.own.distinct) {
+        return Ok(false);
+    }
+    if solid < LEAST_GENOME_KMERS || !is_under(READS_PER_CONTAMINANT, CONTAMINANT_PER_SOLID) {
+        return Ok(true);
+    }
+    let of_solid = survey.count(context.team, lists, k, threshold, |_, _| Vec::new())?;
+    Ok(are_of_repeats(&windows, &of_solid))
+}
+
+/// Whether the windows with solid k-mers have many others that recur. It is given their counts of all that recur, and of the solid ones.
+fn are_of_repeats(windows: &[CountedWindow], of_solid: &[CountedWindow]) -> bool {
+    let with_solid = windows.iter().zip(of_solid).filter(|(_, it)| it.own.present > 0);
+    let [all, solid] = with_solid.fold([0, 0], |sums, (all, it)| [sums[0] + all.own.present, sums[1] + it.own.present]);
+    SOLID_PER_RECURRENT * (all - solid) > solid
 }

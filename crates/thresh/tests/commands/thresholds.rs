@@ -192,6 +192,44 @@ fn a_matrix_asks_for_the_threshold_of_what_may_be_contigs_or_reads() {
     }
 }
 
+/// Whether a matrix has all k-mers of this file, or `None` if it asks for the threshold.
+fn keeps_all(name: &str, text: &str) -> Option<bool> {
+    let sandbox = Sandbox::new();
+    sandbox.write("sheet", "a,table");
+    sandbox.write(name, text);
+    sandbox.run(&format!("count --nodes 2 -t 2 --min-count 1 -o table {name}"));
+    let merge = "matrix -t 2 --samples sheet -o matrix";
+    if sandbox.json("table/run.json")["is_in_doubt"] == true {
+        assert!(sandbox.fail(merge).contains("may be of an assembly or of reads"));
+        return None;
+    }
+    sandbox.run(merge);
+    Some(sandbox.json("matrix/run.json")["kmers"] == sandbox.json("table/run.json")["kmers"])
+}
+
+#[test]
+fn a_repetitive_assembly_in_short_pieces_does_not_pass_for_reads() {
+    let rng = &mut Rng::with_seed(23);
+    let repeat = random_letters(rng, 9001);
+    let genome = String::from_iter((0..40).map(|_| random_letters(rng, 1000) + &repeat));
+    assert_eq!(keeps_all("input.fa", &contigs(&genome, || 250)), None);
+    assert_eq!(keeps_all("input.fa", &reads(rng, &genome[..20_000], 250, 20, 300)), Some(false));
+}
+
+#[test]
+fn a_repetitive_assembly_with_qualities_does_not_pass_for_reads() {
+    let rng = &mut Rng::with_seed(24);
+    let family = random_letters(rng, 3000);
+    let genome = String::from_iter((0..100).map(|_| random_letters(rng, 2000) + &mutated(rng, &family, 33)));
+    let triploid = String::from_iter((0..3).map(|_| mutated(rng, &genome[..200_000], 70)));
+    for genome in [&genome, &triploid] {
+        assert_eq!(keeps_all("input.fq", &as_fastq(&contigs(genome, || 21_000))), Some(true));
+    }
+    let fading = as_fastq(&contigs(&genome, || 51_000)).replace("IIIIIIIIII\n", "##########\n");
+    assert_eq!(keeps_all("input.fq", &fading), None);
+    assert_eq!(keeps_all("input.fq", &as_fastq(&reads(rng, &genome[..200_000], 40_000, 30, 30))), Some(false));
+}
+
 #[test]
 fn reads_with_qualities_are_never_in_doubt() {
     let rng = &mut Rng::with_seed(15);
@@ -254,6 +292,42 @@ fn a_trace_of_a_contaminant_leaves_the_threshold_of_deep_reads_as_it_is() {
         let foreign = random_letters(rng, foreign);
         let fasta = reads(rng, &genome, 150, depth, 300) + &reads(rng, &foreign, 150, foreign_depth, 300);
         assert!(matches!(count(&fasta, ""), (5.., false)), "at {depth}x");
+    }
+}
+
+#[test]
+fn a_large_contaminant_leaves_the_threshold_of_a_deep_genome_as_it_is() {
+    let rng = &mut Rng::with_seed(20);
+    let genome = random_letters(rng, 200_000);
+    for (depth, foreign, foreign_depth) in [(40, 300_000, 2), (30, 1_000_000, 1), (40, 400_000, 3)] {
+        let foreign = random_letters(rng, foreign);
+        let fasta = reads(rng, &genome, 150, depth, 300) + &reads(rng, &foreign, 150, foreign_depth, 300);
+        assert!(matches!(count(&fasta, ""), (5.., false)), "{depth}x and {foreign_depth}x");
+    }
+    // These repeats have as many solid k-mers as that genome, and the genes as few reads as its contaminant.
+    let families = [(); 50].map(|()| random_letters(rng, 4000));
+    let mut plant = String::new();
+    for _ in 0..15 {
+        plant += &random_letters(rng, 25_000);
+        families.iter().for_each(|family| plant += &mutated(rng, family, 200));
+    }
+    assert_eq!(count(&reads(rng, &plant, 150, 3, 500), ""), (2, true));
+}
+
+#[test]
+fn thin_accurate_long_reads_keep_their_singletons_among_repeats() {
+    let rng = &mut Rng::with_seed(21);
+    let family = random_letters(rng, 3000);
+    let genome = String::from_iter((0..100).map(|_| random_letters(rng, 2500) + &mutated(rng, &family, 40)));
+    let contaminated = reads(rng, &genome[..100_000], 8000, 15, 500)
+        + &reads(rng, &random_letters(&mut Rng::with_seed(22), 500_000), 8000, 1, 500);
+    for (fasta, is_kept) in
+        [(reads(rng, &genome, 8000, 2, 500), true), (reads(rng, &genome, 8000, 2, 30), false), (contaminated, false)]
+    {
+        let sandbox = Sandbox::new();
+        sandbox.write("input.fq", as_fastq(&fasta));
+        sandbox.run("count --nodes 2 -t 2 --min-count 1 -o table input.fq");
+        assert_eq!(sandbox.json("table/run.json")["auto_min_count"] == 1, is_kept);
     }
 }
 
