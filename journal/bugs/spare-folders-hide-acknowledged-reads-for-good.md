@@ -7,7 +7,7 @@
 **Cause.** A task preferred [its spare](frozen-task-keeps-a-stream-job-from-resuming.md) for ever. It had only one, and only in the default place.
 
 **Fix.** One rule holds in any state folder that hosts share. A task takes the first of its folders that is free, or a new spare. It moves the work of its other free folders there, and keeps the later manifest.
-The test below once failed under load, because a task read another's folder while a spare took its place. A folder that cannot be read is now read once more. No test forces that moment.
+The first folder [stays in its place](task-reads-a-folder-while-its-spare-replaces-it.md) meanwhile.
 
 **Test.** `the_folders_of_tasks_that_froze_in_turn_are_all_read_once_they_are_free`.
 

@@ -2,13 +2,22 @@
 
 **Found by.** Two runs of CI, with about seven runnable threads for each core.
 
-**A paused host with a differing copy.** The node refused its copy rightly, but its folder was still there, which the test forbade. It had left 11 s after it woke, so it had learnt of the end from OUT.
-Usually the news waits in its socket. A node that has not had the news cannot tell who else has missed it, and keeps its record by design.
+**A paused host with a differing copy.** The node refused its copy rightly, but its folder was still there, which the test forbade. A node keeps the record of the end by design, unless the leader's own news has reached it.
 
-**Changed test.** `a_host_that_was_paused_does_not_succeed_with_the_contigs_of_another_hosts_differing_copy` still demands that the folder is gone, unless the node has waited. It may then hold only the record of the end and its mark.
-`nor_does_one_that_learns_of_the_end_only_from_out` forces that history by a cut.
+The first guess was that it keeps the record only if it learns of the end from OUT, after ten seconds. So the test allowed the record after a wait of 5 s, and failed again, on a node that had left within a second.
+The simulator showed the third history in 3 of 16 seeds. The leader has no connection to the paused node, and cannot make one. Another node has one, and its news waits in the socket.
+
+**Changed test.** `a_host_that_was_paused_does_not_succeed_with_the_contigs_of_another_hosts_differing_copy` cannot choose among these histories. It demands the refusal, and that nothing stays but the record of the end and its mark.
+`nor_does_one_that_learns_of_the_end_only_from_out` forces the record by a cut. The scenario `a_paused_node_keeps_a_record_of_the_end_only_if_the_leader_has_not_told_it` demands that a node which the leader has told leaves none.
 
 **Five nodes that were cut off or paused while three finished.** The five assembled the reads again, and published the same. The three had needed 23 and 27 s. Those that are cut off go on by design after a third of the pause limit, which is 20 s in these tests.
 The tests are unchanged, and need the three to finish within that time.
 
-The paused five should have waited all the same, since they found the three gone. Discovery notices a pause only if that falls in its sleep, and not in a poll. That is the likely cause, but it has not been shown, and nothing was changed.
+The paused five should have waited all the same. The first guess was that discovery had missed the pause, since it noticed one only in its sleep, and not in a poll.
+The greater cause was that it counted the pause as time that it had given the silent voters. So it founded a group at its first poll, whose old connections were still silent.
+
+**Fix.** A timer of its own notices a pause of over 8 s. The wait then begins anew, and a poll that was under way is dropped.
+
+**Test.** The scenario `nodes_that_were_paused_still_give_silent_voters_their_time`. Without the fix, 12 of 12 seeds fail.
+
+**Cost.** After such a pause, nodes whose voters really are silent wait up to 30 s longer.

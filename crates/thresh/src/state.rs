@@ -397,9 +397,10 @@ impl NodeDir {
         SavedJob::FILES.iter().map(read).collect()
     }
 
-    /// Puts those of another folder in their place.
-    pub fn replace_manifests(&self, contents: &[Vec<u8>]) -> Result<()> {
-        let mut files = SavedJob::FILES.iter().zip(contents);
+    /// Adds what those of another folder of the job know. See [`SavedJob::unite`].
+    pub fn learn_from(&self, manifests: &[Vec<u8>], job_id: u64) -> Result<()> {
+        let united = SavedJob::unite(&self.manifests()?, manifests, job_id).unwrap_or_default();
+        let mut files = SavedJob::FILES.iter().zip(&united);
         files.try_for_each(|(name, it)| self.folder.write(name, it)).map_err(|error| cannot_write(self.path(), error))
     }
 

@@ -15,7 +15,8 @@
 //!
 //! A voter whose address refuses connections is not silent: its process has ended, and its part in the old group has
 //! ended with it. But a node that has been paused, or has found most voters silent, does not know what they did before
-//! they ended. They may have finished the job without it. For such a node only an answer counts.
+//! they ended. They may have finished the job without it. For such a node only an answer counts. The time that it gives
+//! silent voters begins anew after a pause.
 //!
 //! These rules make a second group rare, but a firewall may refuse connections too, and disks may be old. What keeps a job
 //! from splitting is the coordinator's `succession`, which trusts neither.
@@ -30,6 +31,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -92,6 +95,11 @@ impl Discovery {
 
     /// Never returns.
     pub async fn run(self: Arc<Self>) {
+        let was_paused = AtomicBool::new(false);
+        tokio::join!(biased; notice_pauses(&was_paused), self.look_for_leaders(&was_paused));
+    }
+
+    async fn look_for_leaders(&self, was_paused: &AtomicBool) {
         let interval = heartbeat_interval(self.config.spec.peers.len());
         // The latest group that this node has heard of, and since when it has had no sign of life from that.
         let (mut group, mut quiet_since) = (GroupId::default(), Instant::now());
@@ -100,6 +108,9 @@ impl Discovery {
         let mut out_of_touch: Option<Instant> = None;
         let (founders, mut last_poll) = (voters::founders(self.config.spec.peers.len()), Instant::now());
         loop {
+            if was_paused.swap(false, Relaxed) {
+                (out_of_touch, quiet_since) = (Some(Instant::now()), Instant::now());
+            }
             let own = self.presence();
             if own.has_leader {
                 last_led = own.group;
@@ -123,19 +134,15 @@ impl Discovery {
                 self.give_way_to_other_group(own.group).await;
             } else if !own.has_leader && !own.has_ended && self.turn(&own, &founders).is_some_and(is_due) {
                 last_poll = Instant::now();
-                if let Some(later) = self.try_to_found(group, quiet, &mut out_of_touch).await {
+                if let Some(later) = self.try_to_found(group, quiet, &mut out_of_touch, was_paused).await {
                     (group, quiet_since) = (later, Instant::now());
                 }
             }
             // The other nodes usually start, or find their leader gone, at the same moment. So the first polls are close.
             let is_hurried = is_urgent || !own.has_leader && group == GroupId::default();
             let pause = if is_hurried { (quiet / 4).clamp(Duration::from_millis(2), interval) } else { interval };
-            let slept = Instant::now();
             let _ =
                 timeout(pause, async { drop(contact.wait_for(|it| it.is_leader_gone && !is_leader_gone).await) }).await;
-            if slept.elapsed() > MOST_SLOWDOWN * POLL_LIMIT {
-                out_of_touch = Some(Instant::now());
-            }
             if contact.borrow().is_leader_gone && !is_leader_gone {
                 quiet_since = Instant::now();
             }
@@ -236,9 +243,10 @@ impl Discovery {
         known: GroupId,
         quiet: Duration,
         out_of_touch: &mut Option<Instant>,
+        was_paused: &AtomicBool,
     ) -> Option<GroupId> {
         let (nodes, began) = (self.config.spec.peers.len(), Instant::now());
-        let answers = self.poll_enough(quiet).await;
+        let answers = Some(self.poll_enough(quiet).await).filter(|_| !was_paused.load(Relaxed))?;
         let own = self.presence();
         let present = answers.values().filter_map(Answer::presence);
         let newest = present.clone().map(|it| it.group).fold(known.max(own.group), GroupId::max);
@@ -281,6 +289,15 @@ impl Discovery {
         };
         self.raft.found(group, voters).await;
         Some(group)
+    }
+}
+
+/// Sets the flag whenever this process has not run for longer than any poll may take. Never returns.
+async fn notice_pauses(was_paused: &AtomicBool) {
+    loop {
+        let began = Instant::now();
+        sleep(POLL_LIMIT).await;
+        was_paused.fetch_or(began.elapsed() > MOST_SLOWDOWN * POLL_LIMIT, Relaxed);
     }
 }
 

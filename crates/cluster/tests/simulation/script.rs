@@ -553,6 +553,11 @@ impl Script {
         self.cluster.knows_of_success(node)
     }
 
+    /// Whether a process of this node has left a record of a job's end.
+    pub fn has_left_record(&self, node: Port) -> bool {
+        self.cluster.records.get(&node).is_some_and(|jobs| !jobs.is_empty())
+    }
+
     pub fn phase_of(&self, node: Port) -> Option<Phase> {
         self.cluster.place_of(node).map(|place| place.2)
     }

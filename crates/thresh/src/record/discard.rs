@@ -244,14 +244,19 @@ pub(super) fn keeping(record: &Record, identity: &Identity) -> Keeping {
     }
 }
 
-/// Moves a node's batches and checkpoints to another folder of the same job, and removes what is left.
-pub fn empty_into(folder: &NodeDir, other: &NodeDir) -> Result<()> {
-    let [job, other_job] = [folder, other].map(|it| anyhow::Ok(it.saved_job()?.map(|it| it.id)));
+/// Moves a node's batches and checkpoints to another folder of the same job, and removes what is left. The other gets the record
+/// and the team of whichever has met last, and the closings of both. It can be interrupted anywhere, and done again.
+pub fn empty_into(folder: &NodeDir, other: &NodeDir, job_id: u64) -> Result<()> {
+    let (job, other_job) = (folder.saved_job()?, other.saved_job()?);
     let (place, other_place) = (folder.path().display(), other.path().display());
     let complaint = || format!("{place} and {other_place} cannot be made one; remove the one that is not wanted");
-    ensure!(job?.zip(other_job?).is_none_or(|(job, other_job)| job == other_job), complaint());
+    ensure!(job.as_ref().zip(other_job.as_ref()).is_none_or(|(job, other_job)| job.id == other_job.id), complaint());
     folder.hand_work_to(other)?;
     ensure!(!folder.list()?.iter().any(|it| it.starts_with(NodeDir::BATCHES)), complaint());
+    if job.map(|it| it.epoch) > other_job.map(|it| it.epoch) {
+        folder.record()?.iter().try_for_each(|it| other.write_record(it))?;
+    }
+    other.learn_from(&folder.manifests()?, job_id)?;
     folder.remove()
 }
 

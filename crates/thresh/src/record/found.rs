@@ -1,7 +1,6 @@
 //! Reads the records of the jobs that have a command's name, and puts the copies of each together.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -107,16 +106,10 @@ impl Found {
 
     /// Reads one folder, if it is of a job with the command's name. A record that is lost is made up from the manifest.
     pub fn read(folder: &NodeDir, identity: &Identity) -> Result<Option<Self>> {
-        let identify = || folder.path().symlink_metadata().ok().map(|it| (it.ino(), it.created().ok()));
-        loop {
-            let at_first = identify();
-            match Self::read_if_there(folder, identity) {
-                // A job with another OUT may be deleting its folders here.
-                Err(_) if matches!(folder.mark(), Ok(None)) => return Ok(None),
-                // A task has put its spare in this one's place.
-                Err(_) if identify() != at_first => {}
-                read => return read,
-            }
+        match Self::read_if_there(folder, identity) {
+            // A job with another OUT may be deleting its folders here.
+            Err(_) if matches!(folder.mark(), Ok(None)) => Ok(None),
+            read => read,
         }
     }
 

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use thresh_cluster::{Outcome, SavedJob};
+use thresh_cluster::Outcome;
 use thresh_files::{Access, Lock};
 
 use super::peer_list::PeerList;
@@ -77,8 +77,7 @@ impl Backups {
             begun => begun?,
         };
         // OUT may have been rolled back or damaged. Its manifest would be written over the only one that knows of some closings.
-        let united = SavedJob::unite(&disk.folder.manifests()?, &manifests, attempt.placement.identity.mark().job);
-        united.iter().try_for_each(|it| disk.folder.replace_manifests(it))?;
+        disk.folder.learn_from(&manifests, attempt.placement.identity.mark().job)?;
         disk.backup = Some(backup);
         Ok(Some(Self { state, locks, server: list.server.clone(), has_streams, patience: patience.clone() }))
     }

@@ -41,15 +41,11 @@ fn await_end_of_most(state: &StateDir, job: &Found) -> Result<()> {
     }
 }
 
-/// Leaves the work of both folders, and the later manifest, in `own`.
+/// Leaves the work of both folders, and what both know, in `own`. That stays in its place, since other tasks may be reading it.
 pub fn unite(own: &NodeDir, spare: &NodeDir) -> Result<()> {
-    if spare.mark()?.is_none() {
-        return Ok(());
+    match (own.mark()?, spare.mark()?) {
+        (_, None) => Ok(()),
+        (None, Some(_)) => spare.move_to(own),
+        (Some(_), Some(mark)) => crate::record::empty_into(spare, own, mark.job),
     }
-    let epoch = |it: &NodeDir| anyhow::Ok(it.saved_job()?.map(|it| it.epoch));
-    if own.mark()?.is_some() && epoch(own)? >= epoch(spare)? {
-        return crate::record::empty_into(spare, own);
-    }
-    own.mark()?.map_or(Ok(()), |_| crate::record::empty_into(own, spare))?;
-    spare.move_to(own)
 }

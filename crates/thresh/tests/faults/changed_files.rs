@@ -382,16 +382,14 @@ fn nor_does_one_that_learns_of_the_end_only_from_out() {
     assert!(assert_refuses_its_copy(job));
 }
 
-/// Gives whether node 2 has kept its record. The news of the end waits in its socket only if it had a connection before it stopped.
-/// Otherwise it looks into OUT after ten seconds, and cannot tell who else has missed the end.
+/// Gives whether node 2 has kept its record. It does unless it has read the leader's own news of the end, which takes a connection
+/// from before it stopped. It cannot tell otherwise whether the leader has recorded the end. A scenario of the simulator forces both.
 fn assert_refuses_its_copy(mut job: Job) -> bool {
-    let woken = std::time::Instant::now();
     job.node(2).fails_saying(&[FILE, "differs from another host's copy"]);
     let Ok(left) = fs::read_dir(job.disk(2)) else { return false };
     let names = left.map(|it| it.unwrap().file_name().into_string().unwrap());
     assert_eq!(Vec::from_iter(names.filter(|it| !it.starts_with(".thresh-job-"))), ["record.json"]);
     assert!(fs::read_to_string(job.disk(2).join("record.json")).unwrap().contains(r#""stage":"Spent""#));
-    assert!(woken.elapsed().as_secs() >= 5, "it has been told of the end, and has kept its record");
     true
 }
 

@@ -100,6 +100,22 @@ pub fn a_silent_host_hardly_delays_the_exits_of_the_others() -> Script {
     job
 }
 
+/// News waits in its socket if the sender had a connection, and otherwise it looks into OUT after ten seconds. Only the leader's
+/// own news shows that the leader has recorded the end.
+pub fn a_paused_node_keeps_a_record_of_the_end_only_if_the_leader_has_not_told_it() -> Script {
+    let mut job = reading(3, |it| (it.has_shared_out, it.spec.parts) = (true, false));
+    let leader = job.status().leader;
+    let [late, other] = job.others(&[leader])[..] else { unreachable!() };
+    let hears_leader = one_in(2);
+    job.pause(late, true);
+    job.cut_links(&[late], &[if hears_leader { other } else { leader }]);
+    job.wait_until("the others have exited", |job| !job.is_running(leader) && !job.is_running(other));
+    job.pause(late, false);
+    let took = job.wait_until("it has exited", |job| !job.is_running(late));
+    assert_eq!(job.has_left_record(late), !hears_leader || took > seconds(5), "after {took:?}");
+    job
+}
+
 pub fn the_smaller_of_two_racks_finishes_with_its_copies() -> Script {
     let mut job = half_saved(7, |it| it.racks = vec![0, 0, 0, 0, 1, 1, 1]);
     job.save_rest();

@@ -63,6 +63,24 @@ pub fn only_one_side_of_a_partition_has_a_team() -> Script {
     job
 }
 
+/// The voters may have finished the job, and a connection that has outlived them is as silent as one that is cut.
+pub fn nodes_that_were_paused_still_give_silent_voters_their_time() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..9));
+    let voters = job.status().voters[..3].to_vec();
+    let others = job.others(&voters);
+    job.partition(&voters);
+    job.wait(Duration::from_millis(pick(&[0, 3_000, 6_000, 9_000]) + fastrand::u64(..500)));
+    others.iter().for_each(|&node| job.pause(node, true));
+    job.wait(seconds(35));
+    others.iter().for_each(|&node| job.pause(node, false));
+    for _ in 0..10 {
+        job.wait(seconds(1));
+        assert!(job.leaders().iter().all(|leader| voters.contains(leader)), "{:?} lead", job.leaders());
+    }
+    job.heal();
+    job
+}
+
 /// The restarted nodes have their own disks, or old ones. Whichever team those name, they are not most of it.
 pub fn a_minority_of_the_last_team_founds_no_second_group() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..pick(&[7, 8, 12, 40])));

@@ -1,6 +1,7 @@
 //! A site may wipe the hosts' scratch space whenever an allocation ends.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -159,8 +160,11 @@ fn the_folders_of_tasks_that_froze_in_turn_are_all_read_once_they_are_free() {
         }
         drop(frozen);
         fs::remove_dir_all(sandbox.path(&format!("{state}/job-*/node-0"))).unwrap();
+        let inode_of_last = || fs::metadata(sandbox.path(&format!("{state}/job-*/node-2"))).unwrap().ino();
+        let before = inode_of_last();
         let tasks = start(&sandbox, 3, &[1, 2, 3], &args);
         sandbox.wait_for_members("-o out", 3);
+        assert_eq!(inode_of_last(), before, "a folder was replaced that other tasks may have been reading");
         sandbox.run("submit -o out --stream late 1.fq");
         assert_eq!(codes(tasks), [0; 3]);
         sandbox.assert_same("out", "expected", "after the frozen tasks");
