@@ -685,6 +685,7 @@ not in this repository, since the tests have taken their place.
 - [A deep tandem array made good pairs unusable in a small genome](tandem-array-makes-good-pairs-unusable.md)
 - [Tandem arrays were left out of a size that had been right](tandem-arrays-now-halve-a-right-size.md)
 - [A task claimed the older of its host's two folders](task-claims-the-older-of-its-hosts-two-folders.md)
+- [A task failed because it read another's folder while a spare replaced that](task-reads-a-folder-while-its-spare-replaces-it.md)
 - [The first fix for a hung task made the script kill sound jobs](task-that-gives-up-has-the-script-kill-the-sound-job.md)
 - [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)
 - [A task of `srun` that started only as its job ended did not succeed with it (open in part)](task-that-starts-as-the-job-ends-fails.md)

@@ -14,10 +14,14 @@ The simulator showed the third history in 3 of 16 seeds. The leader has no conne
 The tests are unchanged, and need the three to finish within that time.
 
 The paused five should have waited all the same. The first guess was that discovery had missed the pause, since it noticed one only in its sleep, and not in a poll.
-The greater cause was that it counted the pause as time that it had given the silent voters. So it founded a group at its first poll, whose old connections were still silent.
+There were two more causes.
 
-**Fix.** A timer of its own notices a pause of over 8 s. The wait then begins anew, and a poll that was under way is dropped.
+- It counted the pause as time that it had given the silent voters. So it founded a group at its first poll, whose old connections were still silent.
+- It took itself to be in touch again if it seemed to have a leader seven heartbeats after the pause. Answers that had waited in its sockets could make it seem so. This showed when the test failed once more, with the first cause mended.
 
-**Test.** The scenario `nodes_that_were_paused_still_give_silent_voters_their_time`. Without the fix, 12 of 12 seeds fail.
+**Fix.** Any sleep or poll that ends 8 s late shows a pause. The wait then begins anew, and a poll that was under way is dropped. Only the answer to a heartbeat that was sent after the pause puts the node in touch again.
+A timer of its own for noticing pauses was tried first. It changed the order of events in every simulated run, and so the outcome of seed 21000178.
+
+**Tests.** The scenarios `nodes_that_were_paused_still_give_silent_voters_their_time` and `nodes_that_were_paused_take_no_old_answer_for_a_sign_of_life`. Without their fixes, a group is founded in 12 of 12 and in 6 of 8 seeds.
 
 **Cost.** After such a pause, nodes whose voters really are silent wait up to 30 s longer.

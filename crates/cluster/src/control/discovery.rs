@@ -55,6 +55,8 @@ use crate::source::hash_of;
 /// A node that has not answered a poll within this time is silent. The limit grows while no leader is found.
 const POLL_LIMIT: Duration = Duration::from_secs(1);
 const MOST_SLOWDOWN: u32 = 8;
+/// A wait that ends this late shows that the process has been paused.
+const LEAST_PAUSE: Duration = Duration::from_secs(8);
 /// A group keeps its heartbeat interval when the network recovers, and takes seven of them to replace a leader.
 const SLOWEST_HEARTBEAT: Duration = Duration::from_secs(2);
 /// This many nodes poll in every interval once their turn has come. The others wait for as long again each time.
@@ -69,6 +71,8 @@ pub(crate) struct Discovery {
     pub raft: Arc<RaftNode>,
     pub leader: Arc<Leader>,
     pub follower: Arc<Follower>,
+    /// Whether this process has stood still since the last round began.
+    pub was_paused: AtomicBool,
 }
 
 impl Discovery {
@@ -95,11 +99,6 @@ impl Discovery {
 
     /// Never returns.
     pub async fn run(self: Arc<Self>) {
-        let was_paused = AtomicBool::new(false);
-        tokio::join!(biased; notice_pauses(&was_paused), self.look_for_leaders(&was_paused));
-    }
-
-    async fn look_for_leaders(&self, was_paused: &AtomicBool) {
         let interval = heartbeat_interval(self.config.spec.peers.len());
         // The latest group that this node has heard of, and since when it has had no sign of life from that.
         let (mut group, mut quiet_since) = (GroupId::default(), Instant::now());
@@ -108,14 +107,17 @@ impl Discovery {
         let mut out_of_touch: Option<Instant> = None;
         let (founders, mut last_poll) = (voters::founders(self.config.spec.peers.len()), Instant::now());
         loop {
-            if was_paused.swap(false, Relaxed) {
+            if self.was_paused.swap(false, Relaxed) {
                 (out_of_touch, quiet_since) = (Some(Instant::now()), Instant::now());
             }
             let own = self.presence();
             if own.has_leader {
                 last_led = own.group;
-                // The first answer after a pause may have been sent before it.
-                out_of_touch.take_if(|found| found.elapsed() > failover_time(own.group));
+                // The first answer after a pause may have been sent before it, and a leader may have lost its office.
+                out_of_touch.take_if(|&mut found| {
+                    contact.borrow().leader_since(&self.config, found).is_some()
+                        || self.leader.is_in_office() && found.elapsed() > failover_time(own.group)
+                });
             }
             let is_leader_gone = contact.borrow().is_leader_gone;
             let is_urgent =
@@ -134,19 +136,26 @@ impl Discovery {
                 self.give_way_to_other_group(own.group).await;
             } else if !own.has_leader && !own.has_ended && self.turn(&own, &founders).is_some_and(is_due) {
                 last_poll = Instant::now();
-                if let Some(later) = self.try_to_found(group, quiet, &mut out_of_touch, was_paused).await {
+                if let Some(later) = self.try_to_found(group, quiet, &mut out_of_touch).await {
                     (group, quiet_since) = (later, Instant::now());
                 }
             }
             // The other nodes usually start, or find their leader gone, at the same moment. So the first polls are close.
             let is_hurried = is_urgent || !own.has_leader && group == GroupId::default();
             let pause = if is_hurried { (quiet / 4).clamp(Duration::from_millis(2), interval) } else { interval };
+            let slept = Instant::now();
             let _ =
                 timeout(pause, async { drop(contact.wait_for(|it| it.is_leader_gone && !is_leader_gone).await) }).await;
+            self.notice_pause(slept + pause);
             if contact.borrow().is_leader_gone && !is_leader_gone {
                 quiet_since = Instant::now();
             }
         }
+    }
+
+    /// Is called after each wait, with the time at which that had to end.
+    fn notice_pause(&self, deadline: Instant) {
+        self.was_paused.fetch_or(deadline.elapsed() > LEAST_PAUSE, Relaxed);
     }
 
     /// This node's place among those that may found a group: first the last known voters, then the `founders`.
@@ -163,7 +172,9 @@ impl Discovery {
     async fn poll(&self, node: usize, limit: Duration) -> Answer {
         let (began, address) = (Instant::now(), self.config.address().to_owned());
         let request = Request::Presence { from: self.config.node, address, leads: self.leader.is_in_office() };
-        match self.follower.rpc.call_within(limit, node, &request).await {
+        let answer = self.follower.rpc.call_within(limit, node, &request).await;
+        self.notice_pause(began + limit);
+        match answer {
             Ok(Response::Presence(presence)) => Answer::Present(presence, began.elapsed()),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => Answer::Gone,
             Ok(Response::Advancing(_)) => {
@@ -243,10 +254,9 @@ impl Discovery {
         known: GroupId,
         quiet: Duration,
         out_of_touch: &mut Option<Instant>,
-        was_paused: &AtomicBool,
     ) -> Option<GroupId> {
         let (nodes, began) = (self.config.spec.peers.len(), Instant::now());
-        let answers = Some(self.poll_enough(quiet).await).filter(|_| !was_paused.load(Relaxed))?;
+        let answers = Some(self.poll_enough(quiet).await).filter(|_| !self.was_paused.load(Relaxed))?;
         let own = self.presence();
         let present = answers.values().filter_map(Answer::presence);
         let newest = present.clone().map(|it| it.group).fold(known.max(own.group), GroupId::max);
@@ -289,15 +299,6 @@ impl Discovery {
         };
         self.raft.found(group, voters).await;
         Some(group)
-    }
-}
-
-/// Sets the flag whenever this process has not run for longer than any poll may take. Never returns.
-async fn notice_pauses(was_paused: &AtomicBool) {
-    loop {
-        let began = Instant::now();
-        sleep(POLL_LIMIT).await;
-        was_paused.fetch_or(began.elapsed() > MOST_SLOWDOWN * POLL_LIMIT, Relaxed);
     }
 }
 

@@ -136,8 +136,13 @@ impl Node {
             network: platform.network.clone(),
             ip: Default::default(),
         });
-        let discovery =
-            Arc::new(Discovery { config, raft: raft.clone(), leader: leader.clone(), follower: follower.clone() });
+        let discovery = Arc::new(Discovery {
+            config,
+            raft: raft.clone(),
+            leader: leader.clone(),
+            follower: follower.clone(),
+            was_paused: false.into(),
+        });
         let batch_forwarder = follower.rpc.unconnected();
         let ending = Ending::new(context.config.clone(), follower.rpc.clone());
         let greeting = Greeting::of_node(&context.config);

@@ -81,6 +81,27 @@ pub fn nodes_that_were_paused_still_give_silent_voters_their_time() -> Script {
     job
 }
 
+/// The leader's last answers wait in their sockets, and seem new when they wake. The voters have finished the job since.
+pub fn nodes_that_were_paused_take_no_old_answer_for_a_sign_of_life() -> Script {
+    let mut job = super::elasticity::reading(8, |it| it.has_shared_out = false);
+    let voters = job.status().voters[..3].to_vec();
+    let others = job.others(&voters);
+    others.iter().for_each(|&node| job.pause(node, true));
+    job.wait(seconds(1));
+    job.partition(&voters);
+    voters.iter().for_each(|&node| job.await_exit(node).unwrap());
+    job.wait(seconds(10));
+    job.heal();
+    others.iter().for_each(|&node| job.pause(node, false));
+    for _ in 0..40 {
+        job.wait(seconds(1));
+        assert!(job.leaders().is_empty(), "{:?} lead", job.leaders());
+    }
+    let told = Vec::from_iter(others.into_iter().filter(|&node| !job.is_running(node)));
+    told.into_iter().for_each(|node| job.await_exit(node).unwrap());
+    job.abandon()
+}
+
 /// The restarted nodes have their own disks, or old ones. Whichever team those name, they are not most of it.
 pub fn a_minority_of_the_last_team_founds_no_second_group() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..pick(&[7, 8, 12, 40])));
