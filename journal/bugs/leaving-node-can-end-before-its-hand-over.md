@@ -35,19 +35,29 @@ It asks again once any node has taken its batches, since a tester's heir was out
 On a link of 5 to 10 kB/s, `a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats` failed in 11 of 300 seeds. Teams took the node back and lost it until the pause limit, each time filling
 the link with the same batches. Or its questions to the others took longer than the 2 s for which it waited, and it ended.
 
-**Fix, in part.** Once two teams have lost it without a batch arriving, the node joins no more, and hands over by itself. It gets 10 s for that if it owes a file. It waits 4 s longer for answers after each round that has had none.
+**Fix.** Once two teams have lost it without a batch arriving, the node joins no more, and hands over by itself. It gets 10 s for that if it owes a file. It waits 4 s longer for answers after each round that has had none.
 
 | Tried | Seeds of 300 that fail |
 |---|---|
 | Count the teams in which copies were on their way. A file that is read in slices travels over the team's links, and was not counted | 11 |
 | Count its losses instead, and join no later team | 7 |
 | The same with 20 s for the hand-over, which would outlast Slurm's usual notice | 4 |
-| The same with 10 s, and a growing wait for answers. This was kept | 2 of those 7 |
+| The same with 10 s, and a growing wait for answers | 2 of those 7 |
 
-Those seeds chose the fix. Of 300 fresh ones, 16 failed with an earlier build, and 8 with the fix, all at 5 kB/s. In none does the node now stay until the pause limit.
-To give up on teams at the first loss is left to try. It would harm a node that needs one, since its disk is full or its file is a copy.
+Those seeds chose that fix. Of 300 fresh ones, 16 failed with an earlier build, and 8 with it, all at 5 kB/s. The link was still full of what the node had sent to its teams, for up to 20 s, when its time was up.
 
-**What stays open.** In such seeds, at 5 kB/s, the link is still full when the node's time is up. It cannot tell that from a dead link, on which it has promised to end. `a_leaving_host_on_a_full_link_is_expected_to_end_too_soon` has six, of which one at least must fail.
+**The rest of the fix.** The node had taken that for a dead link. But it has heard that a team has lost it, which no dead link could have told it. Such a node gives up only once nothing has moved for 30 s.
+
+| Tried | Seeds of 300 that fail |
+|---|---|
+| Nothing more | 7 |
+| Withdraw at the first loss. One team is enough to fill the link | 10 |
+| 30 s after a loss. This was kept | 0 |
+| Both | 0 |
+
+**Test.** `seeds_in_which_a_leaving_host_once_ended_on_a_full_link_pass`.
+
+**Cost.** A node whose link dies just after it has heard of its loss stays for 20 s longer.
 
 ## Batches that came after the hand-over
 
@@ -58,6 +68,6 @@ Another then lost over 40 batches in half of its runs, when a team of two left t
 
 **Fix.** Before its last hand-over, a node's store stops taking batches from any team.
 
-**Test.** `hosts_that_have_handed_over_take_no_more_batches` fails in 15 of 16 seeds without it.
+**Test.** `hosts_that_have_handed_over_take_no_more_batches` fails in 15 of 16 seeds without it. `five_of_six_hosts_leave_while_a_client_saves` has the first tester's case.
 
 **Cost.** A stream that needs a leaving host for its copies pauses a few seconds sooner.

@@ -147,8 +147,8 @@ impl Copier {
     }
 
     /// Returns once each batch is on a node that stays, or no such node is left. That includes those of the files which only this
-    /// host has. It gives up at the `deadline`, which it puts off while it advances.
-    pub async fn hand_over(&self, node: Arc<NodeContext>, mut deadline: Instant) {
+    /// host has. It gives up at the `deadline`, or once it has not advanced for its `patience`, whichever is later.
+    pub async fn hand_over(&self, node: Arc<NodeContext>, mut deadline: Instant, patience: Duration) {
         let Some(manifest) = self.follower.manifest.latest() else { return };
         let (store, unread) =
             (&self.follower.store, own_files::unread(&node, &self.follower.progress.report(), &manifest));
@@ -173,7 +173,7 @@ impl Copier {
             let before = activity.replace(store.activity());
             let has_read_on = !has_read && (before.is_none() || before != activity && round == Round::Done);
             if round == Round::Advanced || has_read_on {
-                deadline = deadline.max(Instant::now() + CALL_LIMIT);
+                deadline = deadline.max(Instant::now() + patience);
             }
             let has_time = Instant::now() + REST + LEAST_LINK_TIMEOUT / 2 < deadline;
             match round {

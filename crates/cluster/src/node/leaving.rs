@@ -13,6 +13,9 @@ use crate::stopwatch::unless_still;
 
 /// A node that is leaving waits this long to hand over its reads, and longer only while that advances.
 const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
+/// It waits this long instead if it has heard that a team has lost it meanwhile. Its link is then alive, and may be full of what
+/// it has sent to that team.
+const TIME_ON_FULL_LINK: Duration = Duration::from_secs(30);
 /// On a thin link, batches starve its heartbeats, and each team gives it up before one has arrived. After so many it does without.
 const MOST_FRUITLESS_TEAMS: usize = 2;
 
@@ -45,6 +48,7 @@ impl Node {
         let supplied = || (self.context.traffic.bytes().0, progress.report().batches);
         let (mut deadline, mut was_idle) = (began + TIME_TO_LEAVE, began);
         let ((mut sent, mut saved), mut fruitless_from) = (supplied(), losses());
+        let earlier_losses = losses();
         while is_awaited()
             && (Instant::now() < deadline || is_at_work())
             && losses() < fruitless_from + MOST_FRUITLESS_TEAMS
@@ -62,13 +66,13 @@ impl Node {
             (sent, saved) = (bytes, saved.max(batches));
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        // What was sent of its own file may still fill the link.
+        let patience = if losses() > earlier_losses { TIME_ON_FULL_LINK } else { TIME_TO_LEAVE };
         let owes_file = |it: &_| progress.report().may_owe_file(config.node, it, |node| node != config.node);
         if self.context.manifest.inspect(owes_file) == Some(true) {
-            deadline = deadline.max(Instant::now() + TIME_TO_LEAVE);
+            deadline = deadline.max(Instant::now() + patience);
         }
         self.context.store.take_no_more();
-        self.copier.hand_over(self.context.clone(), deadline).await;
+        self.copier.hand_over(self.context.clone(), deadline, patience).await;
         // What a cleaner has deleted since the last look would go with the process.
         let NodeContext { store, manifest, .. } = &*self.context;
         if !contact.borrow().has_ended {

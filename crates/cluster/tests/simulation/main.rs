@@ -246,14 +246,13 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
     }
 }
 
-/// See journal/bugs/leaving-node-can-end-before-its-hand-over.md.
 #[test]
-fn a_leaving_host_on_a_full_link_is_expected_to_end_too_soon() {
+fn seeds_in_which_a_leaving_host_once_ended_on_a_full_link_pass() {
     let scenario = "a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats";
-    let failures =
-        [80, 1061, 1130, 1141, 1211, 1265].map(|seed| campaign::run(seed, &Run::Scripted(scenario.to_owned())));
-    let failures = Vec::from_iter(failures.into_iter().filter_map(Result::err));
-    assert!(!failures.is_empty() && failures.iter().all(|it| it.contains("on no live node")), "{failures:?}");
+    campaign::run_all(
+        vec![80, 1031, 1061, 1130, 1141, 1211, 1227, 1265, 1268, 1278],
+        &Run::Scripted(scenario.to_owned()),
+    );
 }
 
 #[test]

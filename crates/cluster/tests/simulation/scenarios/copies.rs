@@ -73,6 +73,25 @@ pub fn hosts_that_have_handed_over_take_no_more_batches() -> Script {
     job.abandon()
 }
 
+/// The client goes on all the while, and the heir is slow to read its copies when it is asked to.
+pub fn five_of_six_hosts_leave_while_a_client_saves() -> Script {
+    let mut job = job_of(6, |it| {
+        it.racks = vec![0, 0, 1, 1, 2, 2];
+        it.enlarge(10);
+        it.cut_into(600);
+    });
+    job.start_all();
+    job.await_whole_team();
+    let (heir, client) = (pick(&[0, 5]), job.start_to_save_slowly());
+    job.wait(seconds(pick(&[2, 5])));
+    job.afflict([heir], Some(Ailment::Slow(pick(&[10, 30]))));
+    let leaving = job.others(&[heir]);
+    take_away(&mut job, &leaving);
+    job.afflict([heir], None);
+    job.kill([client]);
+    job.abandon()
+}
+
 pub fn a_leaving_host_stays_until_its_own_file_has_arrived() -> Script {
     let mut job = job_of(3, |it| {
         it.give_file_to(2);

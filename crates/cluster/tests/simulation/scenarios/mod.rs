@@ -40,6 +40,7 @@ scenarios! {
     copies::leaving_hosts_hand_over_to_a_host_that_stands_by: 8,
     copies::the_only_heir_gets_all_batches_however_slow_it_is: 6,
     copies::hosts_that_have_handed_over_take_no_more_batches: 16,
+    copies::five_of_six_hosts_leave_while_a_client_saves: 16,
     copies::a_leaving_host_stays_until_its_own_file_has_arrived: 6,
     copies::a_host_that_leaves_is_lost_once_and_its_replacement_gets_copies: 12,
     copies::a_blank_replacement_takes_over_from_the_last_host_of_a_paused_job: 12,
