@@ -13,13 +13,20 @@ With that part, the others waited, but the judge still found no progress, since 
 A check that stands still fails the seed as before, and so does one that reads more than a single check can need.
 
 **What stays open.** The wait itself. The others cannot do without that node, since its disk may have the only record of an acknowledged batch.
-A node also finishes its check before it looks whether the job has succeeded without it. Seed 27048289 has come to show that, by a change of timing.
 
 | Option | Why it was not built |
 |---|---|
 | Read ahead | It would hide the wait in the simulator, whose disk charges for each call. On a real one the kernel does that, and the bytes take the time |
 | Join once the bindings are read, and check the batches later | A team counts each copy from its first step, and takes the totals of the reads from their bodies |
 
-**Test.** `seeds_in_which_a_restart_needs_a_crawling_disk_pass`. `a_resumed_job_does_not_wait_for_a_crawling_disk` and that seed are expected to fail.
+**Test.** `seeds_in_which_a_restart_needs_a_crawling_disk_pass`. `a_resumed_job_does_not_wait_for_a_crawling_disk` is expected to fail.
 
-**Cost.** None. The product is unchanged.
+## A node that outlasted its job
+
+A node finished its check before it looked whether the job had succeeded without it. Seed 27048289 showed that.
+
+**Fix.** It looks at OUT every 10 s during the check, and leaves the rest unread once the job has succeeded. A stream's folder is deleted only if it has been read whole, so with a stream it first goes on for the pause limit.
+
+**Test.** That seed, and `a_node_that_checks_a_crawling_disk_ends_with_its_job`.
+
+**Cost.** A stream's folder that takes longer still is kept, with a warning. A node with an OUT of its own cannot see the success, and finishes its check as before.

@@ -11,6 +11,7 @@ use thresh_files::FirstOut;
 use thresh_rules::Options;
 use thresh_rules::warning::Warning;
 
+use crate::protocol::job_state::{JobManifest, Out};
 use crate::source::{Declared, hash_of};
 use crate::task::Task;
 
@@ -252,6 +253,19 @@ impl Config {
     /// What this node's record says of the reads of this job, if it has come with one.
     pub(crate) fn keeping_of(&self, job: u64) -> Option<Keeping> {
         self.resumed.filter(|&(resumed, _)| resumed == job).map(|(_, keeping)| keeping)
+    }
+
+    pub(crate) fn own_out(&self) -> Out {
+        Out { digest: crate::out_digest(&self.out), force: self.force }
+    }
+
+    /// Whether this process was started as its predecessor in this job was. A peer with `--force` cannot tell by itself.
+    pub(crate) fn is_restart_of(&self, manifest: &JobManifest) -> bool {
+        let naming_node = if self.spec.own_inputs { self.node } else { 0 };
+        !(self.force && self.spec.own_inputs)
+            && manifest.changed_input(naming_node, &self.inputs).is_none()
+            && self.unconfirmed_streams.is_empty()
+            && manifest.arguments.outs.get(&self.node).is_none_or(|&out| out == self.own_out())
     }
 
     /// Where this node listens.

@@ -24,7 +24,7 @@ use crate::config::Config;
 use crate::out;
 use crate::platform::Network;
 use crate::protocol::holdings::Holdings;
-use crate::protocol::job_state::{JobManifest, Out, Outcome, STOPPED, Success};
+use crate::protocol::job_state::{JobManifest, Outcome, STOPPED, Success};
 use crate::protocol::messages::{
     Handover, Heartbeat, Hello, JobUpdate, Past, Phase, Report, State, heartbeat_interval,
 };
@@ -198,11 +198,7 @@ impl Follower {
         if config.force && config.spec.own_inputs && self.progress.report().job.is_none() {
             return None;
         }
-        let naming_node = if config.spec.own_inputs { config.node } else { 0 };
-        let is_restart = manifest.changed_input(naming_node, &config.inputs).is_none()
-            && config.unconfirmed_streams.is_empty()
-            && manifest.arguments.outs.get(&config.node).is_none_or(|&out| out == self.out());
-        (self.job_update.borrow().job != 0 || is_restart).then_some(manifest)
+        (self.job_update.borrow().job != 0 || config.is_restart_of(&manifest)).then_some(manifest)
     }
 
     /// Whether a leader that met only this process and one with the manifest would take up that job for both.
@@ -214,12 +210,8 @@ impl Follower {
         };
         let out = manifest.arguments.outs.get(node);
         !names_others
-            && out.is_none_or(|it| it.digest == self.out().digest && it.force >= self.config.force)
+            && out.is_none_or(|it| it.digest == self.config.own_out().digest && it.force >= self.config.force)
             && !finished_jobs.contains(&manifest.job)
-    }
-
-    fn out(&self) -> Out {
-        Out { digest: crate::out_digest(&self.config.out), force: self.config.force }
     }
 
     /// A node that has no leader believes others about where they are, and whether they lead.
@@ -425,7 +417,7 @@ impl Follower {
             location: location.clone(),
             ip: self.ip.get().copied(),
             inputs: inputs.iter().cloned().map(Arc::new).collect(),
-            out: self.out(),
+            out: self.config.own_out(),
             out_path: if self.config.spec.own_inputs { self.config.out.display().to_string() } else { String::new() },
             real_out: self.config.real_out,
             audience: thresh_files::Audience::of_results(),

@@ -2,6 +2,7 @@
 
 mod answers;
 mod leaving;
+mod opening;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use crate::control::discovery::Discovery;
 use crate::control::ending::Ending;
 use crate::control::follower::Follower;
 use crate::control::leader::Leader;
-use crate::control::manifest::{ManifestFile, SavedJob};
+use crate::control::manifest::SavedJob;
 use crate::control::progress::Progress;
 use crate::control::raft::RaftNode;
 use crate::copier::Copier;
@@ -38,7 +39,6 @@ use crate::protocol::{Request, Response};
 use crate::provenance::ReadLane;
 use crate::rpc::{self, RpcClient};
 use crate::source::{Source, SourceChecksum, SourceId};
-use crate::store::Store;
 
 /// After the end, voters stay up to this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
@@ -79,12 +79,8 @@ impl Node {
         platform: Platform,
         checked: Arc<AtomicU64>,
     ) -> io::Result<Arc<Self>> {
-        let (nodes, config) = (config.spec.peers.len(), Arc::new(config));
-        let (own, incarnation, job_id) = (platform.clone(), config.incarnation, config.job_id);
-        let open = move || {
-            io::Result::Ok((Store::open(own.clone(), incarnation, checked)?, ManifestFile::open(own, job_id, nodes)?))
-        };
-        let (store, manifest) = platform.scheduler.offload(open).await?;
+        let (incarnation, config) = (config.incarnation, Arc::new(config));
+        let (store, manifest) = opening::open_folder(&config, &platform, checked).await?;
         let (store, manifest) = (Arc::new(store), Arc::new(manifest));
 
         let (job_update, rpc) =

@@ -87,7 +87,7 @@ fn segments_are_written_as_the_first_release_wrote_them_but_for_flags_and_parity
 fn a_segment_of_the_first_release_is_read_whole() {
     let (file, expected, mut records) = (tempfile::NamedTempFile::new().unwrap(), contents(), Vec::new());
     std::fs::write(file.path(), from_hex(SEGMENT)).unwrap();
-    segment::scan(file.as_file(), 0..u64::MAX, &AtomicU64::default(), |_, record| records.push(record));
+    segment::scan(file.as_file(), 0..u64::MAX, &AtomicU64::default(), || false, |_, record| records.push(record));
     let [
         Record::Replica { version, is_first: true, batch },
         Record::Bindings { epoch: 8, source: 7, bindings },

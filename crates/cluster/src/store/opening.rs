@@ -19,7 +19,13 @@ const GAP_REST: Duration = Duration::from_secs(1);
 
 impl Store {
     /// Lists every sound record in the node's folder. It counts its [`Self::activity`] in the number that it is given.
-    pub fn open(platform: Platform, incarnation: u64, activity: Arc<AtomicU64>) -> io::Result<Self> {
+    /// Once that `is_needless`, the rest counts as unread.
+    pub fn open(
+        platform: Platform,
+        incarnation: u64,
+        activity: Arc<AtomicU64>,
+        is_needless: impl Fn() -> bool,
+    ) -> io::Result<Self> {
         let mut state = State::default();
         let mut names = platform.disk.list()?;
         names.sort();
@@ -27,8 +33,9 @@ impl Store {
         for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
             let file = platform.disk.open(name)?;
             state.segment_prefixes.extend(name.rsplit_once('-').map(|(prefix, _)| prefix.to_owned()));
-            let gaps =
-                segment::scan(&*file, 0..u64::MAX, &activity, |offset, record| state.take_in(&file, offset, record));
+            let gaps = segment::scan(&*file, 0..u64::MAX, &activity, &is_needless, |offset, record| {
+                state.take_in(&file, offset, record)
+            });
             if let Some(segment::Gap { reason, .. }) = gaps.first() {
                 tracing::warn!("cannot read all of {name}: {reason}; other copies of its batches will be used");
             }
@@ -71,11 +78,17 @@ impl Store {
         let state = || Some(self.state.lock()).filter(|state| is_wanted(state));
         let (unscanned, mut left) = (state().map(|it| it.unscanned.clone()), Vec::new());
         for (file, gap) in unscanned.unwrap_or_default() {
-            let gaps = segment::scan(&*file, gap.part, activity, |offset, record| {
-                if let Some(mut state) = state() {
-                    state.take_in(&file, offset, record);
-                }
-            });
+            let gaps = segment::scan(
+                &*file,
+                gap.part,
+                activity,
+                || false,
+                |offset, record| {
+                    if let Some(mut state) = state() {
+                        state.take_in(&file, offset, record);
+                    }
+                },
+            );
             left.extend(gaps.into_iter().map(|gap| (file.clone(), gap)));
         }
         state().map(|mut it| it.unscanned = left).is_some()

@@ -248,11 +248,12 @@ pub(super) struct Gap {
 }
 
 /// Visits every sound record in a part of a file, with its offset, and gives the gaps. It adds to `progress` for each
-/// record, and while it searches past damage.
+/// record, and while it searches past damage. Once the scan `is_needless`, the rest is a gap.
 pub(super) fn scan(
     file: &dyn File,
     part: Range<u64>,
     progress: &AtomicU64,
+    is_needless: impl Fn() -> bool,
     mut visit: impl FnMut(u64, Record),
 ) -> Vec<Gap> {
     let gap = |part, error: io::Error, is_batch| Gap { part, reason: error.to_string(), is_batch };
@@ -262,6 +263,10 @@ pub(super) fn scan(
     };
     let (mut offset, mut gaps) = (part.start, Vec::new());
     while offset < end {
+        if is_needless() {
+            gaps.push(gap(offset..end, io::Error::other("the disk is slow, and the job has succeeded"), false));
+            break;
+        }
         let past_record = match read_header(file, offset) {
             Ok((header, length)) if header.has(PARITY) => Ok(offset + header.extent(length)),
             Ok((header, length)) => {

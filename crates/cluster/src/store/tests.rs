@@ -34,7 +34,7 @@ impl<F: Fn(Range<u64>) -> io::Result<()> + Send + Sync> File for Flaky<F> {
 }
 
 fn open(folder: &tempfile::TempDir, incarnation: u64) -> Store {
-    Store::open(platform_in(folder.path()), incarnation, Arc::default()).unwrap()
+    Store::open(platform_in(folder.path()), incarnation, Arc::default(), || false).unwrap()
 }
 
 #[tokio::test]
@@ -148,7 +148,7 @@ fn every_record_outlives_any_one_sector() {
     let file = store.state.lock().segments[0].clone();
     let count_records = |file: &dyn File| {
         let mut records = 0;
-        let gaps = segment::scan(file, 0..u64::MAX, &AtomicU64::default(), |_, _| records += 1);
+        let gaps = segment::scan(file, 0..u64::MAX, &AtomicU64::default(), || false, |_, _| records += 1);
         (records, gaps.len())
     };
     let size = file.size().unwrap();

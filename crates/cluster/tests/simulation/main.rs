@@ -349,16 +349,10 @@ fn seeds_in_which_a_batch_once_seemed_short_of_copies_pass() {
     campaign::run_all(vec![61_100_263, 61_100_428, 61_101_717, 61_105_538], &Run::Standby);
 }
 
-/// See journal/bugs/restart-waits-for-a-crawling-disk.md.
-#[test]
-fn a_node_that_checks_a_crawling_disk_is_expected_to_outlast_its_job() {
-    expect_failure(27_048_289, &Run::LongReads, "the job has succeeded, and node 1 is still starting");
-}
-
 #[test]
 fn seeds_in_which_a_restart_needs_a_crawling_disk_pass() {
     campaign::run_all(vec![11_007_852], &Run::MatePairs);
-    campaign::run_all(vec![27_048_084], &Run::LongReads);
+    campaign::run_all(vec![27_048_084, 27_048_289], &Run::LongReads);
     campaign::run_all(vec![42_001_982], &Run::Paired);
 }
 
