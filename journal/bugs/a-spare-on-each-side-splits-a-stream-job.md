@@ -1,12 +1,21 @@
-# A spare on each side splits a stream job of two hosts (open)
+# A spare on each side split a stream job of two hosts
 
 **Found by.** An independent tester of the last fixes, a model.
 
 **How it showed.** Two hosts were cut apart, and each side gave the silent rank a spare. Both sides acknowledged and published their own reads. `4d8eec97` does the same.
+An independent tester of recorded histories, a model, split a job with `--serve` too. Both hosts hung in turn, got spares, and woke. The first won the tie, and took the second for its copies.
 
-**Cause.** One host may be replaced without `--gone`, since it acknowledges nothing alone. Neither side can see the other's spare.
+**Cause.** One host could be replaced without `--gone`, since it acknowledges nothing alone. But it can with a spare, and neither side can see the other's.
 
-**What is left to try.** Each side sees just what it would if the other host were dead. So only a rule that asks for `--gone` whenever the same one of two hosts is replaced can keep them apart.
-Such a rule [was tried for serving jobs, and undone](replaced-first-host-answers-on-after-the-stop.md), since it pauses ordinary replacements. It was not tried for streams.
+**Fix.** Under `--peers`, while a stream is open, a spare for a host that is most of its team waits for `--gone`. Of two hosts exactly one is: that with more nodes, or else the first.
+Each side sees just what it would if the other host were dead, so one of them has to wait.
 
-**Test.** [The script](../../tests/known/hosts/a-spare-on-each-side-splits-a-stream-job.py) is expected to fail.
+| Other option | Why not |
+|---|---|
+| Ask for the word whichever host is replaced | Twice the cost, and no safer |
+| Take a refused connection for proof of a crash | A firewall refuses too |
+| The same rule under `srun` | Slurm ends the last run before it requeues a job, and a requeued job could not give the word |
+
+**Test.** `only_the_second_of_two_hosts_gets_a_spare_without_the_users_word`. `every_node_may_be_replaced_at_a_new_address_in_turn` had pinned the bug. For that host it now demands the pause, and gives the word.
+
+**Cost.** If that host crashes while a stream is open, its spare on another host needs `--gone`. The job names the ranks. A host that has left at a signal, or is restarted, needs none.

@@ -71,7 +71,7 @@ With the fixes above, 2 of the 8,000 from 52000000 failed: 52001564, 52007292. I
 
 At `a13c4aef`, 3 of the 50,000 from 61000000 failed, in the same mix as those from 43000000: 61031236, 61034575 and 61034611, all with pairs. Seeds 61102144 and 61104659 are from other kinds of run, from 61100000. So are the seven in which a batch was short of copies, and 61100380. In that one, three of eight nodes have moved, and the job asks for a `--gone` that the judge does not expect.
 
-At `b1ce01fc`, 2 of the 600 runs with racks from 71000000 failed: 71000114 and 71000551. In both, several hosts are replaced, the job asks for `--gone`, and the simulated user does not give it. By reading, that is [the cost of a fix](spares-and-one-dead-host-split-a-stream-job.md), as in 61100380. They have no expected failure.
+At `b1ce01fc`, 2 of the 600 runs with racks from 71000000 failed: 71000114 and 71000551. In both, several hosts are replaced, the job asks for `--gone`, and the simulated user does not give it. By reading, that is [the cost of a fix](spares-and-one-dead-host-split-a-stream-job.md), as in 61100380. `spares_for_two_of_five_hosts_resume_a_stream_job` scripts it.
 
 **Test.** `rare_seeds_are_expected_to_fail`, the scripts in `rare_causes.rs`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes was at first only named at the end of a run. That failed no test, since any change of timing can bring it about.

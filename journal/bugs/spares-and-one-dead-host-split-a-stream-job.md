@@ -15,3 +15,16 @@
 **Test.** `an_empty_disk_makes_no_majority_beside_spares_for_hosts_that_may_go_on`.
 
 **Cost.** A job with an open stream, or one of `--peers` with `--serve`, needs `--gone` if most of it was killed and two of its hosts are then replaced by others. That used to take half of them.
+
+## The word is asked for though all nodes answer (open)
+
+Seeds 71000114 and 71000551 of the simulator fail by that cost. Spares stand for several hosts, and the rest have been restarted or have yet to begin their work. The simulated user gives no `--gone`.
+
+| History | What the nodes that answer have |
+|---|---|
+| Five hosts crash. Three are restarted, and two get spares | Three folders with a team of five, and two blank ones |
+| Three crash in turn, and the team shrinks to the other two. Those are cut off and get spares, and the three come back with old folders | The same |
+
+The first could go on, and the second would split. To trust the three folders would mend the seeds, and would let a partition and old disks lose acknowledged reads. So the job keeps asking.
+
+**Test.** `spares_for_two_of_five_hosts_resume_a_stream_job` is expected to fail.

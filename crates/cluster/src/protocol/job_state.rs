@@ -161,6 +161,9 @@ pub(crate) struct Process {
     /// The incarnations of the node's earlier processes that may only be cut off. A list that has been emptied is the later news.
     #[serde(default)]
     pub replaced: Reverse<Vec<u64>>,
+    /// Whether one of those was replaced along with most of a team, which may go on serving lookups.
+    #[serde(default)]
+    pub has_replaced_majority: bool,
 }
 
 /// The host of each node in the team of an epoch.

@@ -123,7 +123,10 @@ fn a_manifest_of_the_first_release_is_read_whole_and_written_in_the_present_form
 #[test]
 fn a_manifest_without_the_marks_of_blank_and_leaving_nodes_still_opens() {
     let earlier = MANIFEST
-        .replace(r#", "address": null, "ip": null, "has_left": false, "replaced": []"#, "")
+        .replace(
+            r#", "address": null, "ip": null, "has_left": false, "replaced": [], "has_replaced_majority": false"#,
+            "",
+        )
         .replace(r#" "audience": "All","#, "")
         .replace(r#", "is_blank": false"#, "")
         .replace(r#", "heeded": {}"#, "");

@@ -29,7 +29,9 @@ scripts! {
     a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry: expect_failures("while it was out of touch"),
     a_node_whose_job_was_drawn_anew_succeeds_with_that: run_scenario(12),
     most_hosts_serve_on_though_some_are_just_back_from_a_cut: expect_failures("until four serve"),
-    a_stop_fails_while_a_first_host_that_was_replaced_may_serve_on: expect_failures("the stop is acknowledged"),
+    a_stop_fails_while_a_first_host_that_was_replaced_may_serve_on: run_scenario(12),
+    spares_for_two_of_five_hosts_resume_a_stream_job: expect_failures("have come elsewhere"),
+    a_node_that_checks_a_crawling_disk_ends_with_its_job: run_scenario(4),
     a_resumed_job_does_not_wait_for_a_crawling_disk: expect_failures("waited in vain until the others are at work"),
 }
 
@@ -146,7 +148,38 @@ fn a_resumed_job_does_not_wait_for_a_crawling_disk() -> Script {
     job.abandon()
 }
 
-/// See journal/bugs/replaced-first-host-answers-on-after-the-stop.md. The job cannot tell this loss of power from a cut.
+/// See journal/bugs/restart-waits-for-a-crawling-disk.md.
+fn a_node_that_checks_a_crawling_disk_ends_with_its_job() -> Script {
+    let mut workload = Workload::streamed(&[0, 1, 2]);
+    workload.enlarge(10);
+    workload.cut_into(600);
+    (workload.pause_limit, workload.has_shared_out) = (seconds(10), true);
+    workload.outs().iter().for_each(|out| std::fs::create_dir_all(out).unwrap());
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.save_half();
+    job.kill([2]);
+    job.afflict([2], Some(Ailment::Slow(400)));
+    job.start([2]);
+    job.assemble();
+    job.await_exit(2).unwrap();
+    job
+}
+
+/// See journal/bugs/spares-and-one-dead-host-split-a-stream-job.md.
+fn spares_for_two_of_five_hosts_resume_a_stream_job() -> Script {
+    let mut job = Script::of_named_peers(&[0, 1, 2, 3, 4]);
+    job.start_all();
+    job.await_whole_team();
+    job.save_half();
+    job.kill(0..5);
+    job.destroy([0, 1]);
+    [0, 1].into_iter().for_each(|node| job.network().move_port(node));
+    job.start_crashed();
+    job
+}
+
+/// The job cannot tell this loss of power from a cut. Only the first host would serve on by itself.
 fn a_stop_fails_while_a_first_host_that_was_replaced_may_serve_on() -> Script {
     let mut workload = Workload::streamed(&[0, 1]);
     workload.serve();
@@ -155,11 +188,18 @@ fn a_stop_fails_while_a_first_host_that_was_replaced_may_serve_on() -> Script {
     let mut job = Script::of(workload);
     job.start_all();
     job.assemble();
-    job.cut_power([0]);
-    job.destroy([0]);
-    job.network().move_port(0);
-    job.start_crashed();
+    let (lost, gone) = pick(&[(0, &[][..]), (0, &[]), (0, &[0]), (1, &[])]);
+    job.cut_power([lost]);
+    job.destroy([lost]);
+    job.network().move_port(lost);
+    job.start_without([lost], gone);
+    job.await_whole_team();
     job.await_status("both serve", |it| it.published);
-    assert!(job.stop_at(&[0, 1]).is_err(), "the stop is acknowledged");
+    match job.stop_at(&[0, 1]) {
+        Ok(()) => assert!(lost == 1 || gone == [0], "the stop is acknowledged"),
+        Err(reason) => {
+            assert!(lost == 0 && gone.is_empty() && reason.contains("nodes 0 may not have heard"), "{reason}")
+        }
+    }
     job
 }

@@ -82,6 +82,13 @@ impl Script {
         Self::of(workload)
     }
 
+    /// The same for a job with a name, whose nodes can move to other addresses.
+    pub fn of_named_peers(hosts: &[usize]) -> Self {
+        let mut workload = Workload::streamed(hosts);
+        (workload.spec.job_name, workload.spec.own_inputs) = (Some("job".to_owned()), true);
+        Self::of(workload)
+    }
+
     pub fn running(hosts: &[usize]) -> Self {
         let mut job = Self::new(hosts);
         job.start_all();

@@ -71,6 +71,15 @@ impl Follower {
     }
 }
 
+/// The epochs whose teams these views and followers show to have begun their work.
+pub(super) fn epochs_that_have_met<'a>(
+    views: impl Iterator<Item = &'a View>,
+    followers: impl Iterator<Item = &'a Follower>,
+) -> impl Iterator<Item = u64> {
+    let at_work = followers.filter(|it| it.report.phase != Phase::START).map(|it| it.report.epoch);
+    views.filter_map(|view| Some(view.teams().next()?.0)).chain(at_work)
+}
+
 pub(super) struct Roster {
     pub config: Arc<Config>,
     /// The time of the event that is being handled, without the time for which the leader was `stalled`.
@@ -228,7 +237,12 @@ impl Roster {
     }
 
     /// The latest process of each node, once this `team` of incarnations has been formed for this `epoch`.
-    pub fn processes_with(&self, team: &BTreeMap<usize, u64>, epoch: u64) -> BTreeMap<usize, Process> {
+    pub fn processes_with(
+        &self,
+        team: &BTreeMap<usize, u64>,
+        epoch: u64,
+        are_most_replaced: bool,
+    ) -> BTreeMap<usize, Process> {
         let mut processes = self.processes.get(&self.manifest().job).cloned().unwrap_or_default();
         // A member that has yet to find this leader is listed already.
         for (&node, follower) in self.followers.iter().filter(|(node, _)| team.contains_key(node)) {
@@ -244,7 +258,10 @@ impl Roster {
                 let address = self.config.spec.own_inputs.then(|| hash_of(&follower.address));
                 let mut replaced = listed.map(|it| it.replaced.clone()).unwrap_or_default();
                 replaced.0.retain(|&it| it != incarnation);
-                replaced.0.extend(self.unconfirmed_predecessor(self.manifest().job, node).map(|it| it.incarnation));
+                let predecessor = self.unconfirmed_predecessor(self.manifest().job, node);
+                let has_replaced_majority = predecessor.is_some() && are_most_replaced
+                    || !replaced.0.is_empty() && listed.is_some_and(|it| it.has_replaced_majority);
+                replaced.0.extend(predecessor.map(|it| it.incarnation));
                 let process = Process {
                     since,
                     incarnation,
@@ -255,6 +272,7 @@ impl Roster {
                     ip: follower.hello.ip,
                     has_left: false,
                     replaced,
+                    has_replaced_majority,
                 };
                 processes.insert(node, process);
             }
@@ -402,13 +420,13 @@ impl Roster {
         heeded
     }
 
-    /// Ends the word of each process on which a team is known to have met.
+    /// Ends the word of each process on which a team is known to have met. Any team counts, even one in doubt, since a word
+    /// that lapses too soon is only asked for again.
     pub fn let_words_lapse(&mut self) {
         if !self.followers.values().any(Follower::vouches) {
             return;
         }
-        let at_work = self.followers.values().filter(|it| it.report.phase != Phase::START).map(|it| it.report.epoch);
-        let met = self.views().filter_map(|view| Some(view.teams().next()?.0)).chain(at_work).max().unwrap_or(0);
+        let met = epochs_that_have_met(self.views(), self.followers.values()).max().unwrap_or(0);
         let heeded = self.heeded_in(u64::MAX);
         for follower in self.followers.values_mut() {
             follower.has_been_heeded |= heeded.get(&follower.incarnation).is_some_and(|&epoch| epoch <= met);

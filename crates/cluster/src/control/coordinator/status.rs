@@ -58,7 +58,7 @@ impl Coordinator {
         let replaced = succession::unconfirmed_replacements(&self.roster, self.roster.manifest());
         let is_unaware = |node: &usize| {
             replaced.contains(node)
-                || succession::may_predecessor_publish(&self.roster, *node)
+                || succession::may_predecessor_go_on(&self.roster, *node)
                 || self.roster.followers.get(node).is_none_or(|it| !it.knows_of_stop)
         };
         let unaware = list_numbers((0..self.roster.nodes()).filter(is_unaware).map(|node| node as u64));

@@ -24,12 +24,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::roster::{Follower, Roster};
+use super::roster::{Follower, Roster, epochs_that_have_met};
 use crate::config::FolderBeside;
 use crate::control::majority::Electorate;
 use crate::protocol::holdings::have_all_reads;
-use crate::protocol::job_state::{JobManifest, Stop};
-use crate::protocol::messages::{Past, Phase};
+use crate::protocol::job_state::{JobManifest, Process, Stop};
+use crate::protocol::messages::Past;
 use crate::protocol::view::{View, all_but};
 use crate::source::{hash_of, list_numbers, runs_of};
 
@@ -102,11 +102,10 @@ pub(super) fn last_teams(roster: &Roster, manifest: &JobManifest) -> BTreeMap<u6
     let teams: BTreeMap<_, _> = views.flat_map(View::teams).collect();
     // Two jobs may have been drawn at the start. A team of the other is a rival, but says nothing about this job's past.
     let own_views = followers().filter(|it| it.manifest_job == Some(manifest.job)).map(|it| &it.hello.view);
-    let have_met = own_views.chain([&manifest.view]).filter_map(|view| Some(view.teams().next()?.0));
+    // A team in doubt had no majority, so the one before it may have another successor.
     let doubted = doubted_epochs(roster, manifest);
-    let at_work = followers().filter(|it| it.report.phase != Phase::START).map(|it| it.report.epoch);
-    let at_work = at_work.filter(|epoch| !doubted.contains(epoch));
-    let latest = have_met.chain(at_work).filter(|epoch| teams.contains_key(epoch)).max().unwrap_or(0);
+    let have_met = epochs_that_have_met(own_views.chain([&manifest.view]), followers());
+    let latest = have_met.filter(|epoch| teams.contains_key(epoch) && !doubted.contains(epoch)).max().unwrap_or(0);
     teams.range(latest..).map(|(&epoch, &absent)| (epoch, absent.clone())).collect()
 }
 
@@ -230,23 +229,39 @@ fn is_no_process_elsewhere(roster: &Roster, manifest: &JobManifest) -> bool {
 ///
 /// The processes of a single host cannot acknowledge anything by themselves, so one host may be replaced. But not if they are most of
 /// a team, and another host may have come to them. Any may have that has been replaced after it left, or that the job has never seen.
+/// Under `--peers` a spare may have, too. So of two hosts that are cut apart, only one can go on with a spare for the other.
 pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
     let (spec, job) = (&roster.config.spec, manifest.job);
     let mut new = roster.followers.iter().filter(|(_, it)| it.report.job.is_none()).map(|(&node, _)| node);
-    let replaced =
-        roster.followers.keys().filter_map(|&node| Some((node, roster.unconfirmed_predecessor(job, node)?.host)));
-    let (nodes, hosts): (Vec<_>, BTreeSet<_>) = replaced.unzip();
+    let replaced = unconfirmed_predecessors(roster, job);
+    let hosts = BTreeSet::from_iter(replaced.values().map(|it| it.host));
     let may_have_come = |node| {
         roster.predecessor_elsewhere(job, node).is_some_and(|it| !hosts.contains(&it.host))
             || roster.latest_process(job, node).is_none() && !roster.is_said_to_be_gone(node)
     };
-    let are_most_of_any = || electorates(roster, manifest).any(|(_, team)| team.is_won(|node| nodes.contains(&node)));
-    // A team has gone on with the spare of a process that has woken, and may have replaced the others since.
-    let has_woken = |node: &usize| roster.followers[node].report.job.is_some();
+    let may_have_spare = spec.own_inputs && manifest.has_open_stream() && manifest.view.spans_hosts();
+    // A team has gone on with the spare of a host that has woken or booted, and may have replaced the others since.
+    let is_back = |(node, spare): (&usize, &&Process)| {
+        let host = hash_of(&roster.host_of(*node));
+        roster.followers[node].report.job.is_some() || spec.own_inputs && spare.moves.iter().any(|it| it.1 == host)
+    };
     let may_go_on = hosts.len() > 1
-        || nodes.iter().any(has_woken)
-        || hosts.len() == 1 && new.any(may_have_come) && are_most_of_any();
-    if may_go_on && (manifest.has_open_stream() || spec.serve && spec.own_inputs) { nodes } else { Vec::new() }
+        || replaced.iter().any(is_back)
+        || hosts.len() == 1 && (may_have_spare || new.any(may_have_come)) && are_most_replaced(roster, manifest);
+    let could_split = manifest.has_open_stream() || spec.serve && spec.own_inputs;
+    replaced.into_keys().filter(|_| may_go_on && could_split).collect()
+}
+
+fn unconfirmed_predecessors(roster: &Roster, job: u64) -> BTreeMap<usize, &Process> {
+    roster.followers.keys().filter_map(|&node| Some((node, roster.unconfirmed_predecessor(job, node)?))).collect()
+}
+
+/// Whether the processes that may only be cut off, while others are heard in their place, are most of a team that may be the last.
+/// Of only two peers neither is a majority, so the first stands for one here.
+pub(super) fn are_most_replaced(roster: &Roster, manifest: &JobManifest) -> bool {
+    let replaced = unconfirmed_predecessors(roster, manifest.job);
+    roster.config.spec.own_inputs && roster.nodes() == 2 && replaced.contains_key(&0)
+        || electorates(roster, manifest).any(|(_, team)| team.is_won(|node| replaced.contains_key(&node)))
 }
 
 /// Says so if every node is heard, but the job cannot count on some of them.
@@ -267,7 +282,7 @@ pub(super) fn doubt_of_replacements(roster: &Roster, manifest: &JobManifest) -> 
 pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool {
     let (manifest, knows) = (roster.manifest(), |node| roster.followers.get(&node).is_some_and(|it| it.knows_of_stop));
     let have_right = || right_to_go_on(roster, manifest, Rivals::All, knows).is_ok();
-    if (0..roster.nodes()).any(|node| may_predecessor_publish(roster, node)) {
+    if (0..roster.nodes()).any(|node| may_predecessor_go_on(roster, node)) {
         false
     } else if is_no_process_elsewhere(roster, manifest) && roster.followers.values().all(|it| it.knows_of_stop) {
         true
@@ -299,14 +314,15 @@ fn could_any_node_publish(roster: &Roster) -> bool {
     roster.state.stop == Some(Stop::WithoutContigs) && !roster.manifest().has_open_stream()
 }
 
-/// Whether that may be one whose rank another has taken. Only under `--peers` does no launcher end it.
-pub(super) fn may_predecessor_publish(roster: &Roster, node: usize) -> bool {
-    let job = roster.manifest().job;
-    could_any_node_publish(roster)
-        && roster.config.spec.own_inputs
-        && (roster.unconfirmed_predecessor(job, node).is_some()
-            || roster.latest_process(job, node).is_some_and(|it| !it.replaced.0.is_empty())
-                && !roster.is_said_to_be_gone(node))
+/// Whether a process whose rank another has taken may publish or serve after a stop. Only under `--peers` does no launcher end it.
+pub(super) fn may_predecessor_go_on(roster: &Roster, node: usize) -> bool {
+    let (spec, manifest) = (&roster.config.spec, roster.manifest());
+    let may_go_on = |had_majority: bool| could_any_node_publish(roster) || spec.serve && had_majority;
+    let member = roster.latest_process(manifest.job, node).filter(|it| !it.replaced.0.is_empty());
+    spec.own_inputs
+        && (roster.unconfirmed_predecessor(manifest.job, node).is_some()
+            && may_go_on(are_most_replaced(roster, manifest))
+            || member.is_some_and(|it| may_go_on(it.has_replaced_majority)) && !roster.is_said_to_be_gone(node))
 }
 
 /// Whether these nodes know what each team that may be the last has bound its streams to, if any node that is heard does.

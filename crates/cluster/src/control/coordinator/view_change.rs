@@ -168,7 +168,8 @@ impl Coordinator {
         outs.extend(team.keys().filter_map(|&node| Some((node, roster.followers.get(&node)?.hello.out))));
         let (broken_links, faults) = (self.links.broken().clone(), self.faults(is_restarted, &team));
         let quarantine = self.quarantine.stays(now);
-        let processes = roster.processes_with(&team, view.epoch);
+        let processes =
+            roster.processes_with(&team, view.epoch, succession::are_most_replaced(roster, roster.manifest()));
         let touched = roster.touched_files(roster.manifest(), |node| team.contains_key(&node));
         Ok(ViewChange { view, incarnations: team, outs, processes, touched, broken_links, quarantine, faults })
     }

@@ -178,6 +178,14 @@ pub fn every_node_may_be_replaced_at_a_new_address_in_turn() -> Script {
     fastrand::shuffle(&mut order);
     for node in order {
         replace(&mut job, &[node]);
+        // The first of two might only be cut off, and go on with a spare for the second.
+        if (hosts, node) == (2, 0) {
+            assert!(
+                job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 0")) < seconds(15)
+            );
+            job.kill([0]);
+            job.start_without([0], &[0]);
+        }
         assert!(job.await_whole_team() < seconds(15));
     }
     job

@@ -91,6 +91,31 @@ pub fn an_empty_disk_makes_no_majority_beside_spares_for_hosts_that_may_go_on() 
     job
 }
 
+/// The first may only be cut off, and have got a spare for the second.
+pub fn only_the_second_of_two_hosts_gets_a_spare_without_the_users_word() -> Script {
+    let hosts: &[usize] = pick(&[&[0, 1][..], &[0, 0, 1], &[0, 1, 0, 1]]);
+    let [first, second] = [0, 1].map(|host| Vec::from_iter((0..hosts.len()).filter(|&node| hosts[node] == host)));
+    let mut job = Script::of_named_peers(hosts);
+    job.start_all();
+    job.await_whole_team();
+    job.save_half();
+    let give_spare = |job: &mut Script, nodes: &[Port]| {
+        job.cut_power(nodes.to_vec());
+        job.destroy(nodes.to_vec());
+        nodes.iter().for_each(|&node| job.network().move_port(node));
+        job.start(nodes.to_vec());
+    };
+    give_spare(&mut job, &second);
+    job.await_whole_team();
+    give_spare(&mut job, &first);
+    assert_form_no_team(&mut job, &Vec::from_iter(0..hosts.len()));
+    job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 0"));
+    job.kill([0]);
+    job.start_without([0], &first);
+    job.await_whole_team();
+    job
+}
+
 /// The first host wins the tie, and goes on with the last, of whose return the second has not heard.
 pub fn a_host_that_has_left_may_be_back_beside_the_one_that_wins_a_tie() -> Script {
     let mut job = half_saved(3, |it| {

@@ -97,18 +97,24 @@ fn a_process_that_has_been_replaced_makes_no_majority() {
     }
 }
 
+fn hear_at(
+    leader: &mut Leader,
+    host: &str,
+    (node, incarnation, report): (usize, u64, Report),
+    manifest: Option<JobManifest>,
+) {
+    let mut heartbeat =
+        Heartbeat { incarnation, address: format!("{host}:1"), ..leader.heartbeat_of(node, report, manifest) };
+    heartbeat.hello.iter_mut().for_each(|hello| hello.location.host = host.to_owned());
+    let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).unwrap();
+    leader.carry_out(effects);
+    leader.now += Duration::from_millis(250);
+    leader.on(Event::Tick);
+}
+
 /// Node 1 gets a spare, or is restarted. Nodes 1 and 2 win a tie, so they may be going on if the spare of node 2 is not heard.
 #[test]
 fn a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead() {
-    let hear_at = |leader: &mut Leader, host: &str, (node, incarnation, report), manifest| {
-        let mut heartbeat =
-            Heartbeat { incarnation, address: format!("{host}:1"), ..leader.heartbeat_of(node, report, manifest) };
-        heartbeat.hello.iter_mut().for_each(|hello| hello.location.host = host.to_owned());
-        let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).unwrap();
-        leader.carry_out(effects);
-        leader.now += Duration::from_millis(250);
-        leader.on(Event::Tick);
-    };
     for (is_spare_heard, first) in [(false, "spare1"), (true, "spare1"), (false, "host1")] {
         let mut leader = Leader::with_stream();
         let old = leader.awaiting();
@@ -126,6 +132,25 @@ fn a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead() {
             hear_at(&mut other, "host3", (3, 3, latest.clone()), None);
         }
         assert_eq!(other.view().epoch > latest.epoch, is_spare_heard, "{:?}", other.warnings);
+    }
+}
+
+/// All that answer have been restarted. They may all have been replaced, one after the other, by spares that are going on.
+#[test]
+fn a_replaced_host_that_boots_does_not_show_that_its_spare_is_dead() {
+    for (host, goes_on) in [("host2", false), ("spare2", true), ("another", true)] {
+        let mut leader = Leader::with_stream();
+        leader.on(Event::Gone(2));
+        [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+        hear_at(&mut leader, "spare2", (2, 7, Report::default()), None);
+        let (epoch, manifest) = (leader.view().epoch, leader.coordinator.state().manifest.clone());
+        let mut other = Leader::new();
+        for _ in 0..GATHERING.as_secs() {
+            for (node, host) in ["host0", "host1", host, "host3"].into_iter().enumerate() {
+                hear_at(&mut other, host, (node, 10 + node as u64, Report::default()), Some(manifest.clone()));
+            }
+        }
+        assert_eq!(other.view().epoch > epoch, goes_on, "{host}: {:?}", other.warnings);
     }
 }
 
