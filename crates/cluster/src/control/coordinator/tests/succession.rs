@@ -164,6 +164,24 @@ fn a_process_that_has_been_replaced_does_not_push_out_its_replacement() {
     assert!(leader.hear_process(2, 2, old));
 }
 
+/// The replaced process is heard while its spare stalls or is restarted, and no team is formed with it.
+#[test]
+fn a_process_that_has_been_replaced_does_not_lock_out_its_spare() {
+    for is_restarted in [false, true] {
+        let mut leader = Leader::with_stream();
+        let old = leader.awaiting();
+        leader.on(Event::Gone(2));
+        [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+        hear_at(&mut leader, "spare2", (2, 7, Report::default()), None);
+        let spare = if is_restarted { (2, 8, Report::default()) } else { (2, 7, leader.awaiting()) };
+        (0..2).for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+        [1, 3, 2].into_iter().for_each(|node| leader.on(Event::Gone(node)));
+        assert!(leader.hear_process(2, 2, old.clone()));
+        hear_at(&mut leader, "spare2", spare.clone(), None);
+        assert!(leader.coordinator.roster.knows(2, spare.1) && !leader.hear_process(2, 2, old));
+    }
+}
+
 /// The other side of a partition may not have heard of the move, and both sides must not win.
 #[test]
 fn a_team_is_weighed_by_the_hosts_that_it_had_though_a_node_has_moved_since() {
