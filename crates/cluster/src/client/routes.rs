@@ -4,6 +4,9 @@
 //! keeps that node in its team, so the client has to go round it. When a call fails or is slow, the client pings the node
 //! directly and through a few others. If only the indirect ping is answered, it sends its requests that way.
 //! Once a bulky call to a node has timed out, those pings are large, since its link may pass only small packets.
+//!
+//! A client keeps the addresses that it was given, so it reaches a node's spare through a relay too. The replaced process may
+//! answer at the old address, and be of no use. So if a node keeps putting the client off, the client asks whom the others reach.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -23,6 +26,8 @@ use crate::rpc::{CALL_LIMIT, RpcClient};
 /// A call that has had no answer for this long makes the client look for another route.
 const SLOW_CALL: Duration = Duration::from_millis(500);
 const PING_LIMIT: Duration = Duration::from_secs(1);
+/// A node that has put the client off for this long may have been replaced.
+const LONG_DELAY: Duration = Duration::from_secs(3);
 /// The number of other nodes that one search tries as relays.
 const RELAYS_TRIED: usize = 3;
 /// A lookup with no more keys than this fills no packet. If it is lost, that says nothing about large ones.
@@ -41,6 +46,8 @@ pub(super) struct Routes {
     searches: Mutex<BTreeMap<usize, usize>>,
     /// The nodes to which a direct, bulky call has timed out.
     timed_out: Mutex<BTreeSet<usize>>,
+    /// Since when each node has put this client off, counted anew after each look for its spare.
+    put_off: Mutex<BTreeMap<usize, Instant>>,
     /// The nodes that the user has been told are out of reach.
     reported: Mutex<BTreeSet<usize>>,
 }
@@ -48,8 +55,8 @@ pub(super) struct Routes {
 impl Routes {
     pub fn new(network: Arc<dyn Network>, greeting: Greeting, peers: &[String]) -> Self {
         let [small, bulk] = RpcClient::new(network, Arc::new(greeting), peers).pair();
-        let (relays, heard, searches, timed_out, reported) = Default::default();
-        Self { peers: peers.to_vec(), small, bulk, relays, heard, searches, timed_out, reported }
+        let (relays, heard, searches, timed_out, put_off, reported) = Default::default();
+        Self { peers: peers.to_vec(), small, bulk, relays, heard, searches, timed_out, put_off, reported }
     }
 
     /// Calls a node that no other node can stand in for, and looks for a relay if need be.
@@ -73,7 +80,9 @@ impl Routes {
         };
         // A call that timed out has had its search already.
         let failed_at_once = answer.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::TimedOut);
-        if failed_at_once && self.find_relay(node).await {
+        if failed_at_once && self.find_relay(node).await
+            || self.keeps_putting_off(node, &answer) && self.find_spare(node).await
+        {
             return self.call_by_known_route(limit, node, request).await;
         }
         answer
@@ -136,12 +145,40 @@ impl Routes {
         if self.bulk.is_advancing(node) && !self.timed_out.lock().contains(&node) {
             return false;
         }
+        self.use_relay(node, relay);
+        true
+    }
+
+    /// Notes a direct answer, and gives whether a look for the node's spare is due.
+    fn keeps_putting_off(&self, node: usize, answer: &io::Result<Response>) -> bool {
+        let mut put_off = self.put_off.lock();
+        let is_delay = matches!(answer, Ok(Response::Later(_) | Response::NotLeader(None)));
+        let is_due = is_delay && put_off.entry(node).or_insert_with(Instant::now).elapsed() >= LONG_DELAY;
+        if is_due || !is_delay {
+            put_off.remove(&node);
+        }
+        is_due
+    }
+
+    /// Returns whether another node reaches another process than this client does. That node is then its relay.
+    async fn find_spare(&self, node: usize) -> bool {
+        let ask = async |to: usize, request: Request| match self.small.call_within(PING_LIMIT, to, &request).await {
+            Ok(Response::Incarnation(incarnation)) => Some((to, incarnation)),
+            _ => None,
+        };
+        let Some((_, own)) = ask(node, Request::Incarnation).await else { return false };
+        let indirect = self.relays_to_try(node).into_iter().map(|it| ask(it, Request::Incarnation.forwarded_to(node)));
+        let is_other = |answer: Option<(usize, u64)>| std::future::ready(answer.filter(|it| it.1 != own));
+        let found = FuturesUnordered::from_iter(indirect).filter_map(is_other).next().await;
+        found.map(|(relay, _)| self.use_relay(node, relay)).is_some()
+    }
+
+    fn use_relay(&self, node: usize, relay: usize) {
         self.relays.lock().insert(node, relay);
         if self.reported.lock().insert(node) {
             let (node, relay) = (self.name(node), self.name(relay));
             tracing::warn!("this client cannot reach {node}, though the job can, so it goes through {relay}");
         }
-        true
     }
 
     /// Gives the next few nodes in turn. Unless one of those has lately answered, the client may reach none of them, so it

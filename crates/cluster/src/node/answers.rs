@@ -51,6 +51,7 @@ impl Node {
         self.follower.note_caller(&request);
         match request {
             Request::Ping => Response::Done,
+            Request::Incarnation => Response::Incarnation(context.config.incarnation),
             Request::Echo(bytes) => Response::Echo(bytes),
             Request::Inputs => {
                 let inputs = context.config.inputs.clone();

@@ -117,6 +117,8 @@ pub(crate) enum Request {
     Sync,
     /// To any node of the job with this id that is not leaving, whether or not there is a team.
     Spare { job: u64, request: SpareRequest },
+    /// To any node: which process is it?
+    Incarnation,
 }
 
 /// What the [copier](crate::copier) asks.
@@ -196,4 +198,5 @@ pub(crate) enum Response {
     Unwanted,
     /// The answer to [`SpareRequest::Files`], with where the node runs.
     FilesAt(Location, Vec<SourceId>),
+    Incarnation(u64),
 }

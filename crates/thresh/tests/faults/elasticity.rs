@@ -218,6 +218,25 @@ fn a_pause_is_explained_in_three_lines() {
     assert!(lines[..3].iter().all(|line| line.len() <= 200), "{lines:?}");
 }
 
+/// The old process answers at the address that the client has, and is in no team.
+#[test]
+fn a_client_reaches_the_spare_of_a_host_that_has_woken() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
+    let first_peers = job.peers().to_vec();
+    job.kill([2]);
+    job.await_role(2, Role::Absent);
+    let old = job.start_beside(2);
+    job.await_role(2, Role::Member);
+    old.signal(Signal::STOP);
+    job.await_role(2, Role::Absent);
+    job.move_node(2);
+    job.named_folders.insert(2, "spare".to_owned());
+    job.start_node(2);
+    job.await_role(2, Role::Member);
+    old.signal(Signal::CONT);
+    job.client_command(&format!("submit {STREAM} --stream {STREAM} --no-close"), &first_peers).succeeds();
+}
+
 /// The first hosts might only be cut off, and acknowledge other reads. A name can be moved, and a folder copied.
 #[test]
 fn neither_the_addresses_nor_the_folders_of_most_hosts_show_that_those_are_dead() {
