@@ -5,7 +5,7 @@ Each says who found it. About half were found at commit 9a3407d by reviewers, wh
 aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a reviewer's script. Those of the bugs that are fixed are
 not in this repository, since the tests have taken their place.
 
-- [A spare on each side splits a stream job of two hosts (open)](a-spare-on-each-side-splits-a-stream-job.md)
+- [A spare on each side split a stream job of two hosts](a-spare-on-each-side-splits-a-stream-job.md)
 - [Adapters on long reads cut sound contigs](adapters-on-long-reads-cut-sound-contigs.md)
 - [CRAM from htsjdk was refused, and the advice gave a truncated file](advice-for-cram-without-md5-ruins-the-file.md)
 - [The advised `seqkit pair` pairs no read](advised-seqkit-command-pairs-no-read.md)
@@ -66,6 +66,7 @@ not in this repository, since the tests have taken their place.
 - [A client that was started with its job gave up after three seconds](client-gives-a-starting-job-only-three-seconds.md)
 - [A client with the right reads was refused for a closing that it had not seen](client-is-refused-for-a-closing-that-it-has-not-seen.md)
 - [With 992 of 1,000 nodes silent, a client did not find the job in 20 s](client-is-slow-to-find-the-last-few-nodes.md)
+- [A client was stuck on a replaced host that was back](client-is-stuck-on-a-replaced-host.md)
 - [A client that reached only one node never tried it as a relay](client-never-tries-the-one-relay-that-works.md)
 - [A client that was given a copy of OUT talked to the job in the original](client-of-a-copied-out-talks-to-the-original-job.md)
 - [The client of a local job ignored the OUT that it was given beside `--state-dir`](client-of-a-local-job-ignores-its-out.md)
@@ -523,7 +524,8 @@ not in this repository, since the tests have taken their place.
 - [Exchanged names made a success delete another job's reads](renamed-job-folder-costs-another-job-its-acknowledged-reads.md)
 - [The same pipe on two hosts still counted twice if their `--batch-size` differed](repeated-pipe-with-another-batch-size-counts-twice.md)
 - [The same pipe on two hosts still counted twice if only one said `--interleaved`](repeated-pipe-with-other-pairing-counts-twice.md)
-- [A first host that was replaced answers on after the stop (open)](replaced-first-host-answers-on-after-the-stop.md)
+- [A first host that was replaced answered on after the stop](replaced-first-host-answers-on-after-the-stop.md)
+- [Replaced hosts that booted again split a stream job](replaced-hosts-that-boot-split-a-stream-job.md)
 - [A node that had been replaced, but lived on, split a job with a stream (open in part)](replaced-node-that-lives-on-splits-the-job.md)
 - [A node that had been replaced failed the job when it woke up](replaced-node-that-wakes-up-fails-the-job.md)
 - [One SIGTERM counted as dozens of losses, and the replacement got no copies](replacement-after-sigterm-never-gets-copies.md)
@@ -743,6 +745,7 @@ not in this repository, since the tests have taken their place.
 - [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
 - [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)
 - [A watcher that outlived its allocation requeued the job for ever](watcher-that-outlives-its-allocation-requeues-the-job-for-ever.md)
+- [A replaced host that was back locked out its spare](woken-host-locks-out-its-spare.md)
 - [A woken node answered after the stop](woken-node-answers-after-the-stop.md)
 - [A publisher that wakes mixes two assemblies](woken-publisher-mixes-two-assemblies.md)
 - [A task that ended late deleted the rendezvous of the next command](woken-task-deletes-the-rendezvous-of-the-next-job.md)

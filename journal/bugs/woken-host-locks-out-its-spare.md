@@ -7,7 +7,8 @@
 **Cause.** The leader gave the spare up, and heard the old process for that rank. Since [an earlier fix](one-spare-for-a-hung-host-splits-a-stream-job.md), that makes no team. But a rank went to whichever address was heard first, so the spare was turned away.
 
 **Fix.** The latest member of a rank, or a process at its address, takes the rank from any other.
+That alone mended a restart, but not a stall: the old process had become the leader, so the spare was sent to itself. A node now takes that address from such a caller even if the rank leads, and ignores the other process for 10 s.
 
-**Test.** `a_process_that_has_been_replaced_does_not_lock_out_its_spare`.
+**Test.** `a_process_that_has_been_replaced_does_not_lock_out_its_spare` and `a_job_goes_on_with_a_spare_that_has_stalled_beside_a_host_that_has_woken`.
 
 **Cost.** None.

@@ -214,16 +214,21 @@ impl Follower {
             && !finished_jobs.contains(&manifest.job)
     }
 
-    /// A node that has no leader believes others about where they are, and whether they lead.
+    /// A node that has no leader believes others about where they are, and whether they lead. The latest member of a rank comes
+    /// first, even before a leader, since that may be the process which it has replaced.
     pub fn note_caller(&self, request: &Request) {
-        match request {
-            _ if self.contact.borrow().leader(&self.config).is_some() => {}
-            Request::Heartbeat(heartbeat) => self.rpc.addresses.note(heartbeat.node, &heartbeat.address),
-            Request::Presence { from, address, leads } => {
-                self.rpc.addresses.note(*from, address);
-                self.contact.send_modify(|contact| contact.caller = leads.then_some(*from).or(contact.caller));
-            }
-            _ => {}
+        let (from, address, leads) = match request {
+            Request::Heartbeat(heartbeat) => (heartbeat.node, &heartbeat.address, false),
+            Request::Presence { from, address, leads } => (*from, address, *leads),
+            _ => return,
+        };
+        let leader = self.contact.borrow().leader(&self.config);
+        let is_member = |it: &JobManifest| it.arguments.processes.get(&from).is_some_and(|it| it.is_at(address));
+        if leader.is_none_or(|leader| leader == from) && self.manifest.inspect(is_member) == Some(true) {
+            self.rpc.addresses.insist(from, address);
+        }
+        if leader.is_none() && self.rpc.addresses.believe(from, address) && leads {
+            self.contact.send_modify(|contact| contact.caller = Some(from));
         }
     }
 

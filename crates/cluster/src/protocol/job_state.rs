@@ -166,6 +166,13 @@ pub(crate) struct Process {
     pub has_replaced_majority: bool,
 }
 
+impl Process {
+    /// Whether the user has chosen this address for it.
+    pub fn is_at(&self, address: &str) -> bool {
+        self.address == Some(hash_of(&address))
+    }
+}
+
 /// The host of each node in the team of an epoch.
 pub(crate) fn hosts_in(epoch: u64, processes: &BTreeMap<usize, Process>) -> BTreeMap<usize, u64> {
     let host = |it: &Process| it.moves.iter().find(|&&(since, _)| epoch < since).map_or(it.host, |&(_, former)| former);

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
-use thresh_cluster::{Phase, Role};
+use thresh_cluster::{NodeStatus, Phase, Role};
 
 use crate::harness::{FILE, Job, Namespaces, Process, SAMPLE, STREAM, Setup, eventually};
 use crate::rig::{Event, Spot};
@@ -218,23 +218,45 @@ fn a_pause_is_explained_in_three_lines() {
     assert!(lines[..3].iter().all(|line| line.len() <= 200), "{lines:?}");
 }
 
-/// The old process answers at the address that the client has, and is in no team.
+/// Gives a job whose last node has hung, got a spare, and woken. With it come the woken process and the first addresses.
+fn with_woken_host(nodes: usize) -> (Job, Process, Vec<String>) {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(nodes) }.run();
+    let (last, first_peers) = (nodes - 1, job.peers().to_vec());
+    let await_team_after = |job: &Job, epoch: u64| {
+        let is_at_work = |node: &NodeStatus| node.role == Role::Member && node.phase == Some(Phase::INGEST);
+        job.await_status("a new team is at work", |it| it.epoch > epoch && it.nodes.iter().all(is_at_work)).epoch
+    };
+    let first = await_team_after(&job, 0);
+    job.kill([last]);
+    let old = job.start_beside(last);
+    let second = await_team_after(&job, first);
+    old.signal(Signal::STOP);
+    job.move_node(last);
+    job.named_folders.insert(last, "spare".to_owned());
+    job.start_node(last);
+    await_team_after(&job, second);
+    old.signal(Signal::CONT);
+    (job, old, first_peers)
+}
+
 #[test]
 fn a_client_reaches_the_spare_of_a_host_that_has_woken() {
-    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
-    let first_peers = job.peers().to_vec();
-    job.kill([2]);
-    job.await_role(2, Role::Absent);
-    let old = job.start_beside(2);
-    job.await_role(2, Role::Member);
-    old.signal(Signal::STOP);
-    job.await_role(2, Role::Absent);
-    job.move_node(2);
-    job.named_folders.insert(2, "spare".to_owned());
-    job.start_node(2);
-    job.await_role(2, Role::Member);
-    old.signal(Signal::CONT);
+    let (job, _old, first_peers) = with_woken_host(3);
     job.client_command(&format!("submit {STREAM} --stream {STREAM} --no-close"), &first_peers).succeeds();
+}
+
+/// The woken process takes the rank meanwhile, and may even lead.
+#[test]
+fn a_job_goes_on_with_a_spare_that_has_stalled_beside_a_host_that_has_woken() {
+    let (mut job, _old, first_peers) = with_woken_host(2);
+    job.node(1).signal(Signal::STOP);
+    eventually("the job has heard the woken process", || {
+        let mut status = job.client_command("status", &first_peers);
+        eventually("the client ends", || status.exit());
+        status.output().contains("--gone 1").then_some(())
+    });
+    job.node(1).signal(Signal::CONT);
+    job.client_command(&format!("submit {STREAM} --stream {STREAM} --no-close"), job.peers()).succeeds();
 }
 
 /// The first hosts might only be cut off, and acknowledge other reads. A name can be moved, and a folder copied.

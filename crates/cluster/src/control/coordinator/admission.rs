@@ -5,7 +5,7 @@ use super::roster::Roster;
 use super::{odd_out, succession};
 use crate::protocol::job_state::{Command, Outcome, Process};
 use crate::protocol::messages::{Heartbeat, Hello};
-use crate::source::{hash_of, list_numbers};
+use crate::source::list_numbers;
 
 /// Whether a process that introduces itself must wait until this group is gone, since it has been started for the next run.
 /// So must one that has been replaced, while its replacement lives.
@@ -27,7 +27,7 @@ pub(super) fn is_early(roster: &Roster, adoption: &Adoption, heartbeat: &Heartbe
     // A host that was given up may wake. It would push out the process that has replaced it, and be pushed out in turn.
     let replacement = roster.replacement_of(node, incarnation, report);
     // So would two hosts that are both running with one rank. The place of its latest member comes first.
-    let is_in_place = |it: &Process| it.incarnation == incarnation || it.address == Some(hash_of(&heartbeat.address));
+    let is_in_place = |it: &Process| it.incarnation == incarnation || it.is_at(&heartbeat.address);
     let is_taken = roster.followers.get(&node).is_some_and(|it| it.address != heartbeat.address)
         && !roster.latest_process(roster.manifest().job, node).is_some_and(is_in_place);
     report.job.is_none() && is_over
