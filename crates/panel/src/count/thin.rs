@@ -23,11 +23,14 @@ const TRACE_PER_SOLID: u64 = 2;
 /// The same two limits for a contaminant beside a genome.
 const READS_PER_CONTAMINANT: u128 = 4;
 const CONTAMINANT_PER_SOLID: u64 = 20;
-/// No plastid has so many k-mers.
-const LEAST_GENOME_KMERS: u64 = 180_000;
+/// No plastid has more k-mers than the first, and hardly any with its mitochondrion more than the second.
+const MOST_PLASTID_KMERS: u64 = 180_000;
+const MOST_ORGANELLE_KMERS: u64 = 2_000_000;
 /// In the reads of a deep genome, so many k-mers are solid for each error that recurs. In those of the repeats of a thin one,
 /// each copy's variants recur too.
-const SOLID_PER_RECURRENT: u64 = 30;
+const SOLID_PER_RECURRENT: u64 = 12;
+/// The same for so few solid k-mers that organelles may hide the variants.
+const SOLID_PER_RECURRENT_OF_FEW: u64 = 30;
 
 /// Whether too much sequence has only these counts, which the threshold would leave out. The whole team must call this, each node with its own k-mers.
 pub(super) fn would_lose_sequence(
@@ -58,16 +61,24 @@ pub(super) fn would_lose_sequence(
     if is_under(READS_PER_TRACE, TRACE_PER_SOLID) || !exceed(solid / SOLID_PER_THIN, &|it| it.own.distinct) {
         return Ok(false);
     }
-    if solid < LEAST_GENOME_KMERS || !is_under(READS_PER_CONTAMINANT, CONTAMINANT_PER_SOLID) {
+    let are_few = solid <= MOST_ORGANELLE_KMERS;
+    let are_organelles = solid <= MOST_PLASTID_KMERS || are_few && has_a_deeper_molecule(spectrum, threshold);
+    if are_organelles || !is_under(READS_PER_CONTAMINANT, CONTAMINANT_PER_SOLID) {
         return Ok(true);
     }
     let of_solid = survey.count(context.team, lists, k, threshold, |_, _| Vec::new())?;
-    Ok(are_of_repeats(&windows, &of_solid))
+    let with_solid = windows.iter().zip(&of_solid).filter(|(_, it)| it.own.present > 0);
+    let (recurring, solid) =
+        with_solid.fold((0, 0), |sums, (all, it)| (sums.0 + all.own.present, sums.1 + it.own.present));
+    Ok(if are_few { SOLID_PER_RECURRENT_OF_FEW } else { SOLID_PER_RECURRENT } * (recurring - solid) > solid)
 }
 
-/// Whether the windows with solid k-mers have many others that recur. It is given their counts of all that recur, and of the solid ones.
-fn are_of_repeats(windows: &[CountedWindow], of_solid: &[CountedWindow]) -> bool {
-    let with_solid = windows.iter().zip(of_solid).filter(|(_, it)| it.own.present > 0);
-    let [all, solid] = with_solid.fold([0, 0], |sums, (all, it)| [sums[0] + all.own.present, sums[1] + it.own.present]);
-    SOLID_PER_RECURRENT * (all - solid) > solid
+/// Whether an eighth of the solid k-mers are over twice as deep as the median one, as a plastid's are beside a mitochondrion's.
+fn has_a_deeper_molecule(spectrum: &Spectrum, threshold: u64) -> bool {
+    let (solid, mut seen) = (spectrum.at_least(threshold), 0);
+    let median = spectrum.rows_in(threshold..).find(|&(_, kmers)| {
+        seen += kmers;
+        2 * seen > solid
+    });
+    median.is_some_and(|(count, _)| 8 * spectrum.at_least(2 * count + 1) > solid)
 }

@@ -315,6 +315,14 @@ fn a_large_contaminant_leaves_the_threshold_of_a_deep_genome_as_it_is() {
 }
 
 #[test]
+fn a_plastid_and_a_mitochondrion_are_no_genome_beside_a_contaminant() {
+    let rng = &mut Rng::with_seed(25);
+    let [nucleus, plastid, mitochondrion] = [1_500_000, 80_000, 200_000].map(|bases| random_letters(rng, bases));
+    let fasta = [(nucleus, 1), (plastid, 100), (mitochondrion, 25)].map(|(it, depth)| reads(rng, &it, 150, depth, 500));
+    assert_eq!(count(&fasta.concat(), ""), (2, true));
+}
+
+#[test]
 fn thin_accurate_long_reads_keep_their_singletons_among_repeats() {
     let rng = &mut Rng::with_seed(21);
     let family = random_letters(rng, 3000);
