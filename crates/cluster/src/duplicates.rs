@@ -7,14 +7,20 @@
 //! | The same path, size and ends, on any hosts | They are one source, and count once. Ingest compares their middles |
 //! | The same path otherwise | Refused: nothing tells which of them is meant |
 //! | One host, the same device and inode | Refused: it is one file under two names |
-//! | One host, distinct files | They count twice, with a warning |
+//! | One host, distinct files | A warning. Ingest refuses them if their saved reads bear that out |
 //! | Different hosts, different paths | Refused: nothing tells one file mounted in two places from a copy |
 //!
 //! Pipes, BAM and CRAM do not show their first reads beforehand. Ingest compares those once they are saved.
 
 use std::collections::BTreeMap;
 
+use thresh_reads::{Batch, ReadFiles, ReadSums};
+
 use crate::source::{Declared, FileIdentity};
+
+/// Remedies for [`complaint_of_shared_reads`].
+pub(crate) const LEAVE_ONE_OUT: &str = "leave one of them out";
+pub(crate) const OTHER_MATES: &str = "name the true mates";
 
 /// Compares the distinct sources of a job. Gives warnings, or the reason why the job must not go on.
 pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Result<Vec<String>, String> {
@@ -36,7 +42,7 @@ pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Resu
                 return Err(format!(
                     "{both}, named on different hosts, begin with the same content and would count twice; if they \
                      are one file, name it on one host only or by the same path on both; to count both, name both on \
-                     one host"
+                     one host and add --allow-overlaps"
                 ));
             } else if other.device_and_inode == file.device_and_inode {
                 return Err(format!(
@@ -44,9 +50,31 @@ pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Resu
                 ));
             }
         }
-        let warning = |&(first, _): &(&str, _)| format!("`{name}` seems to be a copy of `{first}`; both are counted");
+        let warning = |&(first, _): &(&str, _)| format!("`{name}` seems to be a copy of `{first}`");
         warnings.extend(alike.first().map(warning));
         seen.entry(file.start).or_default().push((name, file));
     }
     Ok(warnings)
+}
+
+pub(crate) fn complaint_of_shared_reads(both: String, remedy: &str) -> String {
+    format!(
+        "{both} have brought the same reads, which would count twice; {remedy}. To count both, add --allow-overlaps"
+    )
+}
+
+/// Refuses whole copies among lanes whose batches are all in memory.
+pub fn refuse_copies(lanes: &[ReadFiles], batches: &[Vec<Batch>]) -> Result<(), String> {
+    let sums_of =
+        |batches: &Vec<Batch>| batches.iter().map(ReadSums::of_bases).fold(Default::default(), ReadSums::plus);
+    let sums = Vec::from_iter(batches.iter().map(sums_of));
+    for (index, (lane, own)) in lanes.iter().zip(&sums).enumerate() {
+        if lane.second().is_some() && own.has_equal_mates() {
+            return Err(complaint_of_shared_reads(lane.to_string(), OTHER_MATES));
+        }
+        if let Some(other) = sums[..index].iter().position(|it| it.matches(own)) {
+            return Err(complaint_of_shared_reads(format!("{} and {lane}", lanes[other]), LEAVE_ONE_OUT));
+        }
+    }
+    Ok(())
 }

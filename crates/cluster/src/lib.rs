@@ -52,6 +52,7 @@ mod version;
 pub use client::{BATCHES_IN_FLIGHT, Client, ClientError, SavedBatch, Submission};
 pub use config::{Config, DiskRoom, FolderBeside, JobSpec, Keeping, Location, out_digest};
 pub use control::manifest::{SavedJob, reseed_manifest};
+pub use duplicates::refuse_copies;
 pub use node::Node;
 pub use pipe_checksums::PipeChecksums;
 pub use platform::{Disk, File, Network, Observer, Platform};

@@ -56,13 +56,10 @@ impl Reads {
         Self::from_batches(batches)
     }
 
-    /// Reads FASTQ and FASTA files, plain or compressed. `given_as` is asked about each lane by its number.
+    /// Gives the batches of each lane of FASTQ and FASTA files, plain or compressed.
     ///
     /// Files are read one lane after another. Pipes are read side by side, since one program may be writing to all.
-    pub fn from_files(
-        lanes: &[ReadFiles],
-        given_as: impl Fn(usize, &ReadFiles) -> GivenAs,
-    ) -> Result<Self, InputError> {
+    pub fn read_lanes(lanes: &[ReadFiles]) -> Result<Vec<Vec<Batch>>, InputError> {
         let (files, pipes): (Vec<_>, Vec<_>) =
             lanes.iter().cloned().enumerate().partition(|(_, lane)| lane.files().all(|path| is_regular_file(path)));
         let (sender, results) = mpsc::channel();
@@ -78,9 +75,14 @@ impl Reads {
         for (index, result) in results {
             batches[index] = result?;
         }
+        Ok(batches)
+    }
+
+    /// Takes the batches of each lane. `given_as` is asked about each lane by its number.
+    pub fn from_lanes(batches: Vec<Vec<Batch>>, given_as: impl Fn(usize) -> GivenAs) -> Self {
         let (mut ordinary, mut libraries, mut long) = (Vec::new(), Vec::new(), Vec::new());
         for (lane, batches) in batches.into_iter().enumerate() {
-            match given_as(lane, &lanes[lane]) {
+            match given_as(lane) {
                 GivenAs::Ordinary => ordinary.extend(batches),
                 GivenAs::MatePairs => libraries.push(Self::from_batches(batches)),
                 GivenAs::LongReads => long.extend(batches),
@@ -89,10 +91,10 @@ impl Reads {
         let mut reads = Self::from_batches(ordinary);
         libraries.into_iter().for_each(|library| reads.add_mate_pairs(library));
         if reads.summary.reads == 0 && !long.is_empty() {
-            return Ok(Self { are_all_long: true, ..Self::from_batches(long) });
+            return Self { are_all_long: true, ..Self::from_batches(long) };
         }
         reads.add_long_reads(long.iter().flat_map(Batch::reads));
-        Ok(reads)
+        reads
     }
 
     /// Takes reads that are already packed. Batches of pairs and of single reads may be mixed.

@@ -298,7 +298,11 @@ fn reference(args: &args::Reference) -> Result<()> {
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, |it| it.get().into()));
     pool.build_global().context(exit::NO_MORE_THREADS)?;
-    let reads = thresh_reference::Reads::from_files(&lanes, |lane, files| args.assembly.given_as(lane, files))?
+    let batches = thresh_reference::Reads::read_lanes(&lanes)?;
+    if !args.allow_overlaps {
+        thresh_cluster::refuse_copies(&lanes, &batches).map_err(anyhow::Error::msg)?;
+    }
+    let reads = thresh_reference::Reads::from_lanes(batches, |lane| args.assembly.given_as(lane, &lanes[lane]))
         .checked(&options)?;
     let assembly = thresh_reference::assemble(&reads, &options);
     assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));

@@ -181,7 +181,7 @@ pub struct Cluster {
 
     // It spares one pass over the saved reads; that gain was not measured. It is off because reads that count twice make their
     // errors look true. Turn it on only if the inputs are meant to overlap. See journal/knowing-a-source-by-its-reads.md.
-    /// Count inputs that share reads, such as a file and a subsample of it, and do not refuse them
+    /// Count inputs that share reads, such as a file and a copy or a subsample of it, and do not refuse them
     #[arg(long)]
     pub allow_overlaps: bool,
 
@@ -349,6 +349,10 @@ pub struct Reference {
     /// Threads [default: all cores]
     #[arg(short, long, value_name = "T")]
     pub threads: Option<NonZeroU16>,
+
+    /// Count an input that is a whole copy of another, and do not refuse it
+    #[arg(long)]
+    pub allow_overlaps: bool,
 }
 
 impl Job {

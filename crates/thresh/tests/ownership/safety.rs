@@ -223,6 +223,8 @@ fn on_one_host_a_hard_link_is_the_same_file_and_a_copy_is_another() {
     assert!(!succeeded && log.contains("are one file"), "{log}");
 
     let (succeeded, log) = run_peers(&sandbox, "-o out", &["0.fq", "copy.fq"]);
+    assert!(!succeeded && log.contains("would count twice"), "{log}");
+    let (succeeded, log) = run_peers(&sandbox, "-o out --allow-overlaps", &["0.fq", "copy.fq"]);
     assert!(succeeded && log.contains("seems to be a copy"), "{log}");
     assert_eq!(sandbox.json("out/run.json")["reads"], 200);
 }

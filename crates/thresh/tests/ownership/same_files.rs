@@ -336,6 +336,44 @@ fn files_of_one_command_that_share_reads_are_refused_unless_that_is_allowed() {
 }
 
 #[test]
+fn every_command_refuses_a_whole_copy_unless_that_is_allowed() {
+    let (sandbox, whole) = (Sandbox::new(), reads(1));
+    sandbox.write("all.fq", &whole);
+    sandbox.write("copy.fq.gz", gzip(whole.as_bytes()));
+    sandbox.write("assembly.fa", format!(">a\n{}\n", whole.lines().nth(1).unwrap()));
+    samtools(&sandbox.path(""), "import -o copy.bam all.fq");
+    let commands = [
+        &format!("assemble {EXACT}"),
+        "count -k 21 -t 2",
+        "evaluate --assembly assembly.fa -k 21 -t 2",
+        "reference -k 21 -t 2 --min-count 1 --unitigs",
+    ];
+    let inputs = ["all.fq copy.fq.gz", "all.fq copy.bam", "-1 all.fq -2 copy.fq.gz", "-1 - -2 copy.fq.gz"];
+    for (number, (command, inputs)) in commands.iter().flat_map(|it| inputs.map(|inputs| (it, inputs))).enumerate() {
+        let run = |option| {
+            let mut command = sandbox.command(&format!("{command} -o out{number} {option} {inputs}"));
+            let output = command.stdin(File::open(sandbox.path("all.fq")).unwrap()).output().unwrap();
+            (output.status.code(), String::from_utf8(output.stderr).unwrap())
+        };
+        let (code, log) = run("");
+        assert!(code == Some(1) && log.contains("add --allow-overlaps"), "{command} {inputs}: {log}");
+        let (code, log) = run("--allow-overlaps");
+        assert_eq!(code, Some(0), "{command} {inputs}: {log}");
+    }
+    assert_eq!(sandbox.json("out0/run.json")["reads"], 5000);
+}
+
+/// The first clusters of a run often fail, and then give the same letters for both mates.
+#[test]
+fn mates_that_only_begin_alike_are_no_copies() {
+    let sandbox = Sandbox::new();
+    let dark = format!("@r\n{}\n+\n{}\n", "G".repeat(100), "I".repeat(100)).repeat(100);
+    (1..=2).for_each(|mate| sandbox.write(&format!("{mate}.fq"), dark.clone() + &reads(mate)));
+    sandbox.run(&format!("assemble {EXACT} -o pairs -1 1.fq -2 2.fq"));
+    sandbox.run(&format!("assemble {EXACT} -o single --single 1.fq 2.fq"));
+}
+
+#[test]
 fn a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out() {
     let sandbox = Sandbox::new();
     sandbox.write("all.fq", reads(1) + &reads(2));
@@ -346,10 +384,11 @@ fn a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out() {
 }
 
 #[test]
-fn a_pipe_is_refused_if_it_brings_a_part_of_a_file_and_counts_if_it_brings_a_copy_or_other_reads() {
+fn a_pipe_is_refused_if_it_brings_a_part_or_a_copy_of_a_file_and_counts_if_it_brings_other_reads() {
     let (sandbox, whole) = (Sandbox::new(), reads(1));
     sandbox.write("all.fq", &whole);
-    let cases = [(&whole[whole.len() / 2..], 1, "would count twice"), (&whole, 0, "a copy"), (&reads(2), 0, "")];
+    let cases =
+        [(&whole[whole.len() / 2..], 1, "would count twice"), (&whole, 1, "would count twice"), (&reads(2), 0, "")];
     for (number, (piped, code, saying)) in cases.into_iter().enumerate() {
         sandbox.write("piped.fq", piped);
         let mut command = sandbox.command(&format!("assemble {EXACT} -o out{number} all.fq -"));

@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::Result;
-use thresh_reads::{Batch, PackedRead};
+use thresh_reads::{Batch, PackedRead, digest_of};
 
 use super::Ingest;
-use super::repeats::{Couple, digest_of};
+use super::repeats::Couple;
 use crate::source::{Source, SourceId};
 use crate::store::Replica;
 

@@ -6,17 +6,17 @@
 //! - One has the very same reads as the other, or as its first or second mates, in any order.
 //! - One has the first reads of the other in a row, anywhere. So it may have been added to, or be several files in one.
 //!
-//! As always, two copies that are named on one host count twice with a warning. Any others are refused.
+//! The first sign also shows a whole copy that one host names, and two files of mates of which one is a copy of the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use thresh_exchange::{Interrupted, Result};
-use thresh_reads::{Batch, PackedRead};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use thresh_reads::{Batch, ReadSums};
 
 use super::Ingest;
 use super::reconcile::Reconciled;
 use super::rows::RowSample;
+use crate::duplicates::{LEAVE_ONE_OUT, OTHER_MATES, complaint_of_shared_reads};
 use crate::protocol::job_state::Outcome;
 use crate::source::{BatchId, Source, SourceId};
 use crate::store::Replica;
@@ -26,9 +26,6 @@ pub(super) const ROW_READS: usize = 16;
 
 /// The first 32 bases of each of some reads in a row.
 type Row = [u64; ROW_READS];
-
-/// A measure of reads that adds up: over all those of a source, over its first mates, and over its second mates.
-type Sums = [u64; 3];
 
 /// Two sources that may share reads.
 pub(super) type Couple<'a> = [&'a Source; 2];
@@ -41,65 +38,73 @@ impl Ingest<'_> {
         replicas: &[Replica],
         reconciled: &Reconciled,
     ) -> Result<()> {
-        if self.config.spec.allows_overlaps || !couples(sources).any(are_compared) {
+        if self.config.spec.allows_overlaps
+            || !couples(sources).any(are_compared) && !sources.iter().any(may_have_copy_as_mates)
+        {
             return Ok(());
         }
         let share =
             Vec::from_iter(replicas.iter().filter(|it| reconciled.to_scan.binary_search(&it.version.id).is_ok()));
         let digests = self.digests_of_likely_copies(sources, &share)?;
-        let is_copy = |couple: Couple| is_of_one_host(couple) && are_equal(&digests, couple);
-        let is_wanted = |couple: Couple| are_compared(couple) && !is_copy(couple);
+        let has_equal_mates = |it: &&Source| digests.get(&it.id).is_some_and(ReadSums::has_equal_mates);
+        if let Some(source) = sources.iter().filter(|it| may_have_copy_as_mates(it)).find(has_equal_mates) {
+            let complaint = complaint_of_shared_reads(format!("the first and second mates of {source}"), OTHER_MATES);
+            return Err(self.reporter.fail(self.updates.outcome_of_bad_input(complaint)));
+        }
         let rows = RowSample::new(reconciled.totals.summary.reads);
-        let mut found = couples(sources).find(|&it| are_equal(&digests, it) && is_wanted(it));
+        let mut found = couples(sources).find(|&it| are_equal(&digests, it) && are_compared(it));
         if found.is_none() {
             found = self.overlapping_sources(sources, &share)?;
         }
         if found.is_none() {
-            found = self.find_part(sources, &share, is_wanted, |source, batch| rows.add(source, batch))?;
+            found = self.find_part(sources, &share, are_compared, |source, batch| rows.add(source, batch))?;
         }
         if found.is_none() {
-            found = rows.find_couple(&self.member.team, sources, is_wanted)?;
+            found = rows.find_couple(&self.member.team, sources, are_compared)?;
         }
-        if let Some(couple @ [first, second]) = found {
-            let complaint = |remedy| {
-                format!(
-                    "{first} and {second} have brought the same reads, which would count twice; {remedy}. To count both, \
-                     add --allow-overlaps"
-                )
-            };
-            return Err(self.reporter.fail(match is_of_one_host(couple) {
-                true => self.updates.outcome_of_bad_input(complaint("leave one of them out")),
-                false => Outcome::Refused(complaint(
-                    "give those on one host only, and remove the state folder on every host",
-                )),
-            }));
-        }
-        let copy = couples(sources).find(|&it| shows_no_start(it) && are_compared(it) && is_copy(it));
-        if let Some([first, second]) = copy.filter(|_| self.member.rank() == 0) {
-            tracing::warn!("{first} seems to be a copy of {second}; both are counted");
-        }
-        Ok(())
+        let Some(couple @ [first, second]) = found else { return Ok(()) };
+        let complaint = |remedy| complaint_of_shared_reads(format!("{first} and {second}"), remedy);
+        Err(self.reporter.fail(match is_of_one_host(couple) {
+            true => self.updates.outcome_of_bad_input(complaint(LEAVE_ONE_OUT)),
+            false => {
+                Outcome::Refused(complaint("give those on one host only, and remove the state folder on every host"))
+            }
+        }))
     }
 
-    /// Reads back the sources that have equally many reads as another, unless their first records tell the two apart.
-    fn digests_of_likely_copies(&self, sources: &[Source], share: &[&Replica]) -> Result<BTreeMap<SourceId, Sums>> {
-        let reads = |it: &&Replica| (it.version.id.source, [it.summary.reads, it.summary.pairs, it.summary.pairs]);
+    /// Reads back the sources that have equally many reads as another, unless their first records tell the two apart, and
+    /// those whose mates seem equal.
+    fn digests_of_likely_copies(&self, sources: &[Source], share: &[&Replica]) -> Result<BTreeMap<SourceId, ReadSums>> {
+        let reads = |it: &&Replica| (it.version.id.source, ReadSums::of_numbers(it.summary.reads, it.summary.pairs));
         let reads = self.add_up(share.iter().map(reads).collect())?;
         let is_likely =
             |&it: &Couple| are_compared(it) && (shows_no_start(it) || begin_alike(it)) && are_equal(&reads, it);
-        let mut suspects = BTreeSet::new();
+        let mut suspects = self.sources_whose_mates_seem_equal(sources, share)?;
         couples(sources).filter(is_likely).for_each(|[first, _]| _ = suspects.insert(first.id));
         if suspects.is_empty() {
             return Ok(BTreeMap::new());
         }
-        self.add_up(self.measure(share, |it| suspects.contains(&it.version.id.source), digests_of_reads)?)
+        self.add_up(self.measure(share, |it| suspects.contains(&it.version.id.source), ReadSums::of_bases)?)
+    }
+
+    /// Goes by one batch of each source from every member.
+    fn sources_whose_mates_seem_equal(&self, sources: &[Source], share: &[&Replica]) -> Result<BTreeSet<SourceId>> {
+        let lanes = BTreeSet::from_iter(sources.iter().filter(|it| may_have_copy_as_mates(it)).map(|it| it.id));
+        if lanes.is_empty() {
+            return Ok(lanes);
+        }
+        let with_pairs = share.iter().filter(|it| it.summary.pairs > 0 && it.summary.bases > 0).map(|it| it.version.id);
+        let chosen = BTreeMap::from_iter(with_pairs.filter(|id| lanes.contains(&id.source)).map(|id| (id.source, id)));
+        let is_chosen = |it: &Replica| chosen.get(&it.version.id.source) == Some(&it.version.id);
+        let sums = self.add_up(self.measure(share, is_chosen, ReadSums::of_bases)?)?;
+        Ok(sums.into_iter().filter(|(_, sums)| sums.has_equal_mates()).map(|(source, _)| source).collect())
     }
 
     /// Adds up the `terms` of all members.
-    fn add_up(&self, terms: Vec<(SourceId, Sums)>) -> Result<BTreeMap<SourceId, Sums>> {
-        let add = |mut sums: BTreeMap<SourceId, Sums>, (source, terms): (SourceId, Sums)| {
+    fn add_up(&self, terms: Vec<(SourceId, ReadSums)>) -> Result<BTreeMap<SourceId, ReadSums>> {
+        let add = |mut sums: BTreeMap<SourceId, ReadSums>, (source, terms): (SourceId, ReadSums)| {
             let own = sums.entry(source).or_default();
-            own.iter_mut().zip(terms).for_each(|(sum, term)| *sum = sum.wrapping_add(term));
+            *own = own.plus(terms);
             sums
         };
         let own = terms.into_iter().fold(BTreeMap::new(), add);
@@ -193,28 +198,16 @@ fn is_of_one_host(couple: Couple) -> bool {
     first.is_some() && first == second || couple.into_iter().any(is_local_pipe)
 }
 
-/// Whether one's whole sum is any of the other's, and not 0.
-fn are_equal(sums: &BTreeMap<SourceId, Sums>, couple: Couple) -> bool {
-    match couple.map(|it| sums.get(&it.id).filter(|sums| sums[0] != 0)) {
-        [Some(a), Some(b)] => a.contains(&b[0]) || b.contains(&a[0]),
-        _ => false,
-    }
+/// Whether it is two files of mates whose first records do not tell them apart. Those of pipes and BAM never do.
+fn may_have_copy_as_mates(source: &Source) -> bool {
+    let declared = &source.declared;
+    let are_alike = matches!(&declared.identities[..], [first, second] if first.start == second.start);
+    let is_unseen = is_local_pipe(source) || declared.is_pipe_of_peer() || declared.has_alignments();
+    declared.files().second().is_some() && (are_alike || is_unseen)
 }
 
-pub(super) fn digest_of(read: PackedRead) -> u64 {
-    let words = (0..read.len()).step_by(32).map(|at| read.word(at));
-    words.fold(read.len() as u64, |digest, word| xxh3_64_with_seed(&word.to_le_bytes(), digest))
-}
-
-/// Summed over the batches of a source, these depend on neither the order of its reads nor the size of a batch, and the first not on
-/// their pairing.
-fn digests_of_reads(batch: &Batch) -> Sums {
-    let mut halves = [0_u64; 2];
-    for (index, read) in batch.packed_reads().enumerate() {
-        halves[index % 2] = halves[index % 2].wrapping_add(digest_of(read));
-    }
-    let [first, second] = if batch.is_paired() { halves } else { [0; 2] };
-    [halves[0].wrapping_add(halves[1]), first, second]
+fn are_equal(sums: &BTreeMap<SourceId, ReadSums>, couple: Couple) -> bool {
+    matches!(couple.map(|it| sums.get(&it.id)), [Some(a), Some(b)] if a.matches(b))
 }
 
 /// The first bases of all reads of a batch, and of every second one, since another source may have the mates apart.

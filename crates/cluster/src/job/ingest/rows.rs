@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
-use thresh_reads::{Batch, LONGEST_SHORT_READ, PackedRead};
+use thresh_reads::{Batch, LONGEST_SHORT_READ, PackedRead, digest_of};
 
-use super::repeats::{Couple, ROW_READS, digest_of};
+use super::repeats::{Couple, ROW_READS};
 use crate::source::{Source, SourceId, hash_of};
 
 /// About so many rows of a job are sampled, and as many again of its mates apart.
