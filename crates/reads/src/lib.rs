@@ -55,6 +55,7 @@ mod prefetch;
 mod quality;
 mod read;
 mod read_ahead;
+mod shell;
 pub mod slices;
 mod sound_file;
 mod stamp;

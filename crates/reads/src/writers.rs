@@ -16,13 +16,14 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use crate::feeders::Feeders;
+use crate::shell::Script;
 
 /// A program may close its output, and then take seconds to exit. One that runs for longer than this has closed it on purpose.
 const TIME_TO_EXIT: Timespec = Timespec { tv_sec: 10, tv_nsec: 0 };
 /// The same for a program that has started this one, and so is likely to be waiting for it.
 const ANCESTORS_TIME_TO_EXIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// Under `pipefail`, a shell exits with this if a program such as `head` has had enough of the one before it. That is no failure
-/// if the program that wrote the pipe has succeeded.
+/// if the program that wrote the pipe has succeeded, and the shell had no more to do.
 const CODE_OF_ENOUGH: i32 = 128 + libc::SIGPIPE;
 /// The numbers of two fields of `/proc/PID/stat`.
 const PARENT: usize = 4;
@@ -40,6 +41,7 @@ struct Writer {
     pid: i32,
     name: String,
     descriptor: OwnedFd,
+    script: Script,
 }
 
 impl Writers {
@@ -65,18 +67,26 @@ impl Writers {
     /// Fails if all have failed, once the pipe has ended. Beside a sound one, another may only have kept the pipe open until it was killed.
     pub fn ensure_success(&mut self) -> io::Result<()> {
         let have_commands_succeeded = || self.commands.iter().all(|it| it.end().is_none_or(|it| it.success()));
-        let is_failure = |status: &ExitStatus| {
-            !(status.success() || status.code() == Some(CODE_OF_ENOUGH) && have_commands_succeeded())
+        let failure_of = |writer: &Writer| {
+            let has_had_enough = |status: &ExitStatus| {
+                status.code() == Some(CODE_OF_ENOUGH)
+                    && have_commands_succeeded()
+                    && !writer.script.may_have_ended_early()
+            };
+            writer.end().filter(|status| !status.success() && !has_had_enough(status))
         };
-        let failures = self.topmost.iter().map(|writer| Some((&writer.name, writer.end().filter(is_failure)?)));
+        let failures = self.topmost.iter().map(|writer| Some((&writer.name, failure_of(writer)?)));
         let Some((name, status)) = failures.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
             // The end may be read again, and is then not waited for.
             *self = Self::default();
             return Ok(());
         };
+        let remedy = match status.code() {
+            Some(CODE_OF_ENOUGH) => "Under `pipefail`, a pipeline fails if it ends in `head`; write that",
+            _ => "Run that again; if you know its output to be whole, write it",
+        };
         let complaint = format!(
-            "the program that wrote to it, `{name}`, has failed ({status}), so it may be cut short. Run that again; if you know \
-             its output to be whole, write it as `(COMMAND || true)`"
+            "the program that wrote to it, `{name}`, has failed ({status}), so it may be cut short. {remedy} as `(COMMAND || true)`"
         );
         Err(io::Error::new(ErrorKind::BrokenPipe, complaint))
     }
@@ -86,12 +96,12 @@ impl Writer {
     fn watch(pid: i32) -> Option<Self> {
         let descriptor = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
         let name = thresh_files::read_text(format!("/proc/{pid}/comm")).unwrap_or_default().trim_end().to_owned();
-        Some(Self { pid, name, descriptor })
+        Some(Self { pid, name, descriptor, script: Script::of(lineage(pid)) })
     }
 
     /// How it has ended, as far as the system tells. One that still runs shows as a success.
     fn end(&self) -> Option<ExitStatus> {
-        let mut ancestors = std::iter::successors(Some(std::process::id() as i32), |&pid| field(pid, PARENT));
+        let mut ancestors = lineage(std::process::id() as i32);
         let limit = if ancestors.any(|pid| pid == self.pid) { ANCESTORS_TIME_TO_EXIT } else { TIME_TO_EXIT };
         await_readable(&self.descriptor, Some(&limit));
         let while_listed = field(self.pid, EXIT_STATUS);
@@ -130,6 +140,11 @@ pub(crate) fn writes_to(pid: i32, target: &Path) -> bool {
         fs::read_link(link.path()).is_ok_and(|it| it == target)
             && link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
     })
+}
+
+/// A process, its parent, and so on.
+fn lineage(pid: i32) -> impl Iterator<Item = i32> {
+    std::iter::successors(Some(pid), |&pid| field(pid, PARENT))
 }
 
 /// Fields are counted from 1. The second is the name, which may hold anything.

@@ -66,6 +66,42 @@ fn the_first_reads_of_a_file_are_taken_from_head_under_pipefail() {
     assert_eq!(sandbox.json("out/run.json")["reads"], 2000);
 }
 
+/// Before Linux 6.15, nothing tells how a process has ended once its parent has collected it.
+fn are_collected_processes_known() -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version = Vec::from_iter(release.split(['.', '-']).take(2).map(|it| it.parse::<u32>().unwrap()));
+    version[..] >= [6, 15][..]
+}
+
+#[test]
+fn a_loop_that_set_e_ends_at_head_is_refused_and_one_pipeline_is_not() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(8000));
+    let first = "cat reads.fq | head -n 8000";
+    let cases = [
+        ("-eo", format!("for lane in 1 2; do {first}; done"), None),
+        ("-eo", format!("{first}\n{first}"), None),
+        ("-eo", format!("for lane in 1 2; do ({first} || true); done"), Some(4000)),
+        ("-o", format!("for lane in 1 2; do {first}; done"), Some(4000)),
+        ("-eo", first.to_owned(), Some(2000)),
+    ];
+    for (number, (flags, writer, reads)) in cases.into_iter().enumerate() {
+        let script = format!("set {flags} pipefail\n\"$THRESH\" {COUNT} -o \"$OUT\" <({writer})\nexit");
+        sandbox.write("script", &script);
+        for (out, args) in [(format!("file{number}"), &["script"][..]), (format!("text{number}"), &["-c", &script])] {
+            let mut shell = Command::new("bash");
+            shell.args(args).env("THRESH", env!("CARGO_BIN_EXE_thresh")).env("OUT", &out);
+            let output = shell.current_dir(sandbox.path("")).output().unwrap();
+            if let Some(reads) = reads {
+                assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+                assert_eq!(sandbox.json(&format!("{out}/run.json"))["reads"], reads);
+            } else if are_collected_processes_known() {
+                assert_refused(&output, "ends in `head`");
+            }
+        }
+    }
+}
+
 /// The shell exits with the same code as after `head`.
 #[test]
 fn a_command_that_is_killed_by_sigpipe_while_it_writes_the_pipe_has_failed() {
@@ -74,10 +110,7 @@ fn a_command_that_is_killed_by_sigpipe_while_it_writes_the_pipe_has_failed() {
     let script = "exec bash -c '(cat reads.fq; kill -PIPE $BASHPID); exit $?'";
     let output = run_after(&sandbox, script, &format!("{COUNT} -o out -"));
     let log = String::from_utf8(output.stderr).unwrap();
-    // Before Linux 6.15, nothing tells how a process has ended once its parent has collected it.
-    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let version = Vec::from_iter(release.split(['.', '-']).take(2).map(|it| it.parse::<u32>().unwrap()));
-    assert!(log.contains("has failed") || version[..] < [6, 15][..], "{log}");
+    assert!(log.contains("has failed") || !are_collected_processes_known(), "{log}");
 }
 
 /// Nobody collects the writer meanwhile, so any version of Linux tells how it has ended.
