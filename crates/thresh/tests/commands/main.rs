@@ -5,6 +5,7 @@ mod common;
 
 mod assembly;
 mod damaged_input;
+mod decoders;
 mod door;
 mod evaluate;
 mod libraries;
