@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use thresh_transport::{Stream, read_frame, write_frame};
+use thresh_transport::{Stream, forgo_read_ahead, read_frame, write_frame};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf, WriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -38,6 +38,8 @@ const LEAST_REQUEST_BYTES: usize = 32 << 10;
 /// The size of a [`ClientsRoom`].
 const MEMORY_PER_CLIENTS_BYTE: usize = 32;
 const LEAST_CLIENTS_BYTES: usize = 3 << 20;
+/// A client's request of up to this size needs none of that room.
+const SMALL_REQUEST_BYTES: usize = 4 << 10;
 /// A client that takes longer than this to send a request gives its room up meanwhile, so that a stopped one holds up no others.
 const LONGEST_TURN: Duration = Duration::from_secs(2);
 /// A connection that has owed an answer for this long, and given none, is replaced when it is next needed. After a
@@ -52,12 +54,15 @@ const SIGN_INTERVAL: Duration = Duration::from_millis(250);
 /// added to `received` as they arrive, since one batch may take longer than the time over which speeds are measured. A client's
 /// large requests also wait for the room that is `shared`.
 pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
-    stream: Stream,
+    mut stream: Stream,
     received: &AtomicU64,
     encoder: &Arc<ResponseEncoder>,
     shared: Option<&ClientsRoom>,
     answer: impl Fn(Request, Caller) -> F,
 ) {
+    if shared.is_some() {
+        forgo_read_ahead(&mut stream);
+    }
     let (reader, writer) = tokio::io::split(stream);
     let mut reader = Watched(reader, |bytes| _ = received.fetch_add(bytes as u64, Relaxed));
     let caller = Caller(Arc::new(tokio::sync::Mutex::new(writer)));
@@ -103,7 +108,7 @@ async fn receive_in_turn(
     let (header, size) = (size.to_le_bytes(), size as usize);
     let mut frame = header.chain(stream);
     let mut request = pin!(receive(&mut frame, || caller.reassure()));
-    let Some(room) = room.filter(|_| size > LEAST_REQUEST_BYTES) else { return Ok((request.await?, None)) };
+    let Some(room) = room.filter(|_| size > SMALL_REQUEST_BYTES) else { return Ok((request.await?, None)) };
     let turn = room.claim(size, caller).await;
     if let Ok(request) = timeout(LONGEST_TURN, &mut request).await {
         return Ok((request?, turn));

@@ -18,3 +18,4 @@ pub use endpoint::{Duplex, Endpoint, PortReservation, Stream, listen};
 pub use frame::{read_frame, write_frame};
 pub use secret::Secret;
 pub use send_buffer::SendBuffer;
+pub use socket::forgo_read_ahead;

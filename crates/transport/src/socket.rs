@@ -3,6 +3,7 @@
 //! rustls reads 4 KiB at a time, which would cost one system call for every 4 KiB. This socket reads further ahead into
 //! a buffer. It frees the buffer whenever no more data is waiting, so an idle connection holds no memory.
 
+use std::any::Any;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -11,8 +12,9 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
 
-use crate::SendBuffer;
+use crate::{SendBuffer, Stream};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 /// The most bytes that are accepted from a peer before it is authenticated. A real handshake takes under 1 KiB in each
@@ -23,6 +25,7 @@ pub(crate) struct Socket {
     pub tcp: TcpStream,
     ahead: Vec<u8>,
     consumed: usize,
+    reads_ahead: bool,
     /// How many more bytes the peer may send before it is authenticated. It is `None` after authentication.
     allowance: Option<usize>,
     /// The bytes that all sockets of the endpoint have sent.
@@ -39,7 +42,15 @@ impl Socket {
             avoid_bbr(&tcp);
         }
         let send_buffer = SendBuffer::default();
-        Ok(Self { tcp, ahead: Vec::new(), consumed: 0, allowance: Some(HANDSHAKE_BYTES_MAX), sent, send_buffer })
+        Ok(Self {
+            tcp,
+            ahead: Vec::new(),
+            consumed: 0,
+            reads_ahead: true,
+            allowance: Some(HANDSHAKE_BYTES_MAX),
+            sent,
+            send_buffer,
+        })
     }
 
     /// Lifts the limit on what the peer may send.
@@ -59,6 +70,13 @@ impl Socket {
         let received = ready!(pin!((&mut self.tcp).take(wanted as u64).read_buf(&mut self.ahead)).poll(context))?;
         self.allowance = self.allowance.map(|allowance| allowance - received);
         Poll::Ready(Ok(()))
+    }
+}
+
+/// Leaves the bytes of a stream with the kernel until they are asked for. That suits one of very many, whose reader may pause.
+pub fn forgo_read_ahead(stream: &mut Stream) {
+    if let Some(stream) = (&mut **stream as &mut dyn Any).downcast_mut::<TlsStream<Socket>>() {
+        stream.get_mut().0.reads_ahead = false;
     }
 }
 
@@ -95,6 +113,10 @@ fn avoid_bbr(tcp: &TcpStream) {
 impl AsyncRead for Socket {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let this = self.get_mut();
+        if this.consumed == this.ahead.len() && !this.reads_ahead {
+            (this.ahead, this.consumed) = (Vec::new(), 0);
+            return Pin::new(&mut this.tcp).poll_read(context, buffer);
+        }
         if this.consumed == this.ahead.len() && this.poll_refill(context)?.is_pending() {
             this.ahead = Vec::new();
             return Poll::Pending;
