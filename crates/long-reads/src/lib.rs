@@ -39,6 +39,9 @@ use crate::joins::{Joins, Pieces};
 pub use crate::reads::Collector;
 use crate::reads::ReadLists;
 
+/// All that the reads show of one chunk of the contigs is in memory together. So beyond this depth the chunks get smaller.
+const DEPTH_OF_FULL_CHUNKS: u64 = 32;
+
 /// What the long reads have made of the contigs.
 pub struct Joined {
     /// This node's share of the new ones.
@@ -61,7 +64,8 @@ pub fn join(
     reads: Vec<Collector>,
 ) -> Result<Joined> {
     let total = |what, [expected, found]: [u64; 2]| Total { what, expected, found };
-    let ((contigs, checksums), reads) = (Contigs::sorted(team, rules.k, lists)?, ReadLists::new(team, reads)?);
+    let reads = ReadLists::new(team, reads)?;
+    let (contigs, checksums) = Contigs::sorted(team, rules.k, lists, reads.team_words / DEPTH_OF_FULL_CHUNKS)?;
     let mut totals = vec![total("the contigs in which long reads are placed", checksums)];
     let found = anchors::look_up(team, graph, rules, &contigs, &reads)?;
     let (placements, [of_chains, mut own]) = placing::place(team, &contigs, &reads, &found)?;

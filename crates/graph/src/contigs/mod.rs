@@ -94,7 +94,7 @@ impl Sequences {
     /// Sorts the scaffolds in the lists of all nodes, and adds them to the checksums.
     pub fn add_scaffolds(&mut self, team: &Team, lists: Vec<StoredContigs>) -> Result<()> {
         let (k, lists) = (self.contigs.k, lists.into_iter().map(|list| (list, Vec::new())).collect());
-        let ([sorted], _) = order::sort(team, k, [k], [lists], KmerChecksum::default())?;
+        let ([sorted], _) = order::sort(team, k, [k], [lists], KmerChecksum::default(), 0)?;
         self.listed = self.listed.wrapping_add(sorted.listed);
         self.accounted_for = self.accounted_for.wrapping_add(sorted.accounted_for);
         self.scaffolds = Some(sorted.contigs);
@@ -107,7 +107,7 @@ impl Sequences {
         let mut held = held.into_iter();
         let lists = [contigs, alternates]
             .map(|lists| lists.into_iter().map(|list| (list, held.next().unwrap_or_default())).collect());
-        let ([contigs, alternates], kmers) = order::sort(team, graph.k(), [graph.k(), KEY_BASES], lists, kmers)?;
+        let ([contigs, alternates], kmers) = order::sort(team, graph.k(), [graph.k(), KEY_BASES], lists, kmers, 0)?;
         Ok(Self {
             contigs: contigs.contigs,
             alternates: Some(alternates.contigs),

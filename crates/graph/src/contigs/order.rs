@@ -115,10 +115,10 @@ struct Summary {
 
 impl Contigs {
     /// Sorts and names the contigs in the lists of all nodes, for a stage that goes on to make others of them. Also gives
-    /// their checksums before and after, which must be equal.
-    pub fn sorted(team: &Team, k: usize, lists: Vec<StoredContigs>) -> Result<(Self, [u64; 2])> {
+    /// their checksums before and after, which must be equal. There are at least as many chunks as `least_words` would fill.
+    pub fn sorted(team: &Team, k: usize, lists: Vec<StoredContigs>, least_words: u64) -> Result<(Self, [u64; 2])> {
         let lists = lists.into_iter().map(|list| (list, Vec::new())).collect();
-        let ([sorted], _) = sort(team, k, [k], [lists], Default::default())?;
+        let ([sorted], _) = sort(team, k, [k], [lists], Default::default(), least_words)?;
         Ok((sorted.contigs, [sorted.listed, sorted.accounted_for]))
     }
 }
@@ -131,9 +131,11 @@ pub(super) fn sort<const KINDS: usize>(
     key_bases: [usize; KINDS],
     kinds: [Lists; KINDS],
     kmers: KmerChecksum,
+    least_words: u64,
 ) -> Result<([Sorted; KINDS], KmerChecksum)> {
     let (histograms, mut checksums) = (Histogram::of_team(team, &kinds)?, Vec::new());
-    let layouts: [_; KINDS] = std::array::from_fn(|kind| BucketLayout::for_words(team, histograms[kind].words()));
+    let layout_for = |words: u64| BucketLayout::for_words(team, words.max(least_words)).with_volume(team, words);
+    let layouts: [_; KINDS] = std::array::from_fn(|kind| layout_for(histograms[kind].words()));
     let pages: [SentPages; KINDS] = std::array::from_fn(|_| SentPages::default());
     let (inboxes, [kmers, checksum]) = together(team, layouts, |channels| {
         for (kind, (lists, key)) in kinds.into_iter().zip(key_bases).enumerate() {

@@ -165,7 +165,7 @@ mod tests {
                 for len in lengths.iter().map(|len| len + team.rank()) {
                     list.push(SequenceBuf::from_windows(len, |at| mix((len + at) as u64)).sequence(), 7, &[], false);
                 }
-                Contigs::sorted(team, 31, vec![list.store(team)?]).map(|(sorted, _)| sorted)
+                Contigs::sorted(team, 31, vec![list.store(team)?], 0).map(|(sorted, _)| sorted)
             };
             let (contigs, scaffolds) = (sorted(&[40, 900])?, Some(sorted(&[50, 2 * PAGE_BASES])?));
             let (alternates, alternate_bases, listed, accounted_for, kmers) = Default::default();
