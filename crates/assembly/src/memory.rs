@@ -155,6 +155,15 @@ impl Workload {
         self.batch_bytes.max(Self::USUAL_BATCH_BYTES) + room / self.threads as u64 / BYTES_PER_BATCH_BYTE
     }
 
+    /// The least memory for which that is so many bases.
+    pub fn minimum_for_batch(&self, bases: u64) -> u64 {
+        /// The divisions between the memory and the pool round down.
+        const ROUNDING_BYTES: u64 = 64;
+        let beyond = bases.saturating_sub(self.batch_bytes.max(Self::USUAL_BATCH_BYTES));
+        let bytes = beyond * BYTES_PER_BATCH_BYTE * self.threads as u64;
+        self.minimum_to_set_aside(bytes.saturating_sub(TOLERANCE_BYTES) + ROUNDING_BYTES)
+    }
+
     /// The most batches that streams may add to the job, if a node with this much memory is to list its share.
     pub fn most_streamed_batches(&self, memory: u64) -> u64 {
         self.room_to_set_aside(memory) / BYTES_PER_BATCH * self.nodes as u64

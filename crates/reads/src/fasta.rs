@@ -40,6 +40,42 @@ pub fn first_lengths(path: &Path, letters: usize) -> Vec<usize> {
     lengths
 }
 
+/// The most letters that are seen in one batch of reads, if the start of a FASTA file shows a chromosome. Any other file gives 0.
+/// No record is begun after `budget` bytes of text, and those that are read are taken off it. `on_progress` is called now and then.
+pub fn fullest_batch(path: &Path, batch_size: u64, budget: &mut u64, on_progress: &dyn Fn()) -> u64 {
+    const START_BYTES: u64 = 2 << 20;
+    const CHROMOSOME_LETTERS: u64 = 1 << 20;
+    let (mut fullest, mut has_chromosome, mut end) = (0, false, 0);
+    let mut measure = || -> Result<(), Cause> {
+        let (text, mut buffer) = (Decompressed::new(thresh_files::open_input(path)?)?, vec![0; WINDOW_BYTES]);
+        let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer))?;
+        let (mut batch, mut in_batch, mut piece) = (0, 0, Vec::new());
+        while !parser.is_at_end()?
+            && parser.format() == Format::Fasta
+            && end < if has_chromosome { *budget } else { START_BYTES }
+        {
+            if std::mem::replace(&mut batch, parser.offset() / batch_size) != batch {
+                in_batch = 0;
+            }
+            let before = in_batch;
+            parser.begin_record()?;
+            while parser.fasta_letters(&mut piece)? {
+                in_batch += piece.drain(..).len() as u64;
+                if std::mem::replace(&mut end, parser.offset()) / START_BYTES != end / START_BYTES {
+                    on_progress();
+                }
+            }
+            (fullest, end) = (fullest.max(in_batch), parser.offset());
+            has_chromosome |= in_batch - before >= CHROMOSOME_LETTERS;
+        }
+        Ok(())
+    };
+    // Damage ends the job when the file is read.
+    _ = measure();
+    *budget = budget.saturating_sub(end);
+    if has_chromosome { fullest } else { 0 }
+}
+
 /// Calls `deliver` with each batch of a FASTA file, in order. A batch has at most `batch_letters` new letters, and fewer
 /// if it has many names. An empty file has no batch.
 pub fn for_each_fasta_batch<E: From<InputError>>(

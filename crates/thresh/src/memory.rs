@@ -35,6 +35,8 @@ const MEMORY_PER_WARMED_BYTE: u64 = 2;
 const HUGE_PAGE_SLACK: u64 = 3;
 /// The search for later windows ends after this long, since the other nodes are waiting.
 const TIME_FOR_WINDOWS: Duration = Duration::from_secs(2);
+/// The search for the longest record ends after about so much text of all files, for the same reason.
+const TEXT_BYTES_SEARCHED: u64 = 256 << 20;
 
 /// Whether huge pages are off only because of [`postpone_huge_pages`].
 static ARE_HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
@@ -118,6 +120,23 @@ pub fn longest_window_bytes(path: &Path, end: Option<Instant>) -> u64 {
         look.set(Look::at_input(path));
         end.is_none_or(|end| Instant::now() < end)
     })
+}
+
+/// The most bases that a batch is foreseen to get from a chromosome, which is never split. Only those files are looked at that
+/// are larger than what the node has room for.
+pub fn bases_with_longest_record(config: &Config) -> u64 {
+    let (room, mut budget, mut most) = (config.workload(0).most_batch_bases(config.memory), TEXT_BYTES_SEARCHED, 0);
+    for input in &config.inputs {
+        let SourceKind::File(facts) = input.kind else { continue };
+        let path = Path::new(&input.name);
+        if budget == 0 || facts.likely_text_bytes <= room || input.files().has_pairs() || thresh_reads::is_hung(path) {
+            continue;
+        }
+        let look = Cell::new(Look::at_input(path));
+        let on_progress = || look.set(Look::at_input(path));
+        most = most.max(thresh_reads::fullest_batch(path, input.batch_size, &mut budget, &on_progress));
+    }
+    most
 }
 
 /// What the decoder of each pipe, and that of each file, may take beyond the least memory.

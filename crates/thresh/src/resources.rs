@@ -11,7 +11,7 @@ use crate::args::Job;
 use crate::inputs::likely_letters;
 use crate::look::Look;
 use crate::machine;
-use crate::memory::{count_later_windows, longest_window_bytes};
+use crate::memory::{bases_with_longest_record, count_later_windows, longest_window_bytes};
 use crate::pipe_memory::PipeMemory;
 use crate::slurm_step::Step;
 
@@ -104,7 +104,7 @@ impl Resources {
         let windows = assemblies().map(|it| longest_window_bytes(it, None)).sum();
         let share = self.memory.saturating_sub(pipes.bytes()) / self.nodes as u64;
         config.threads = self.threads.div_ceil(self.nodes);
-        let mut are_windows_counted = false;
+        let (mut are_windows_counted, mut batch_bases) = (false, None);
         loop {
             config.memory = share.min(machine::memory_of_process(config.threads));
             config.send_budget =
@@ -112,6 +112,8 @@ impl Resources {
             are_windows_counted = are_windows_counted || count_later_windows(config);
             let workload = config.workload(bases);
             let minimum = workload.minimum_to_evaluate(letters).max(workload.minimum_with_windows(windows));
+            let batch_bases = *batch_bases.get_or_insert_with(|| bases_with_longest_record(config));
+            let minimum = minimum.max(workload.minimum_for_batch(batch_bases));
             if config.memory >= minimum {
                 return Ok(());
             }

@@ -143,15 +143,28 @@ fn a_pipe_of_too_many_batches_is_refused_and_goes_on_with_more_memory() {
 }
 
 #[test]
-fn a_record_that_cannot_fit_is_refused_and_one_that_can_is_held_to_the_limit() {
+fn a_later_record_that_cannot_fit_is_refused_and_one_that_can_is_held_to_the_limit() {
     let sandbox = Sandbox::new();
     let letters = crate::common::random_letters(&mut fastrand::Rng::with_seed(1), 100_000).repeat(300);
-    sandbox.write("long.fa", format!(">chromosome\n{letters}\n"));
+    sandbox
+        .write("long.fa", format!(">read\n{}\n", &letters[..1000]).repeat(2200) + &format!(">chromosome\n{letters}\n"));
     let job = format!("assemble -o out --nodes 1 -t 1 {UNITIGS} long.fa --memory");
     let complaint = sandbox.fail(&format!("{job} {}M", needed(&sandbox.fail(&format!("{job} 8M")))));
     assert!(complaint.contains("chromosome") && complaint.contains("Raise --memory"), "{complaint}");
     sandbox.run(&format!("{job} 220M"));
     assert!(peaks(&sandbox)[0] <= 220 << 20);
+}
+
+#[test]
+fn the_memory_that_is_named_for_chromosomes_will_do_though_the_longest_comes_last() {
+    let (sandbox, piece) = (Sandbox::new(), random_letters(&mut fastrand::Rng::with_seed(1), 100_000));
+    let genome = String::from_iter([20, 55, 300].map(|pieces| format!(">chr{pieces}\n{}\n", piece.repeat(pieces))));
+    sandbox.write("genome.fa", genome);
+    let job = "count -k 31 -o out --nodes 1 -t 1 genome.fa --memory";
+    let mebibytes = needed(&sandbox.fail(&format!("{job} 8M")));
+    assert_eq!(needed(&sandbox.fail(&format!("{job} 100M"))), mebibytes);
+    sandbox.run(&format!("{job} {mebibytes}M"));
+    assert!(peaks(&sandbox)[0] <= mebibytes << 20, "{:?} of {mebibytes}M", peaks(&sandbox));
 }
 
 #[test]
