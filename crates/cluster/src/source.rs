@@ -259,7 +259,7 @@ impl FileIdentity {
         if let Some(error) = read.err().flatten().filter(|error| !error.is_bad_content()) {
             return Err(error);
         }
-        let has_alignments = Input::open(path).is_ok_and(|input| input.has_alignments());
+        let has_alignments = Input::open_alignments(path)?.is_some();
         let (path, device_and_inode) = (path.to_owned(), (metadata.dev(), metadata.ino()));
         Ok((!records.is_empty()).then(|| Self {
             path,

@@ -90,8 +90,11 @@ pub fn save(
     let team = context.team;
     let read = |post: &Post, file: usize, path: &PathBuf| {
         let mut extent = Extent { assembly: files[file].assembly, ..Extent::default() };
-        let version = || thresh_reads::Stamp::of(path).ok();
-        let before = version();
+        let version = || match thresh_reads::Stamp::of(path).map_err(|error| InputError::unreadable(path, error)) {
+            Err(error) if error.is_disk_failure() => Err(Interrupted::Local(error.to_string())),
+            stamp => Ok(stamp.ok()),
+        };
+        let before = version()?;
         let _window = team.pool().reserve(longest_window_bytes(path, &|| true) as usize)?;
         let read = for_each_fasta_batch(path, batch_letters.clamp(1, MOST_LETTERS), |labels, batch| {
             let ordinal = extent.batches;
@@ -108,7 +111,7 @@ pub fn save(
             Err(Stop::Team(cause)) => Err(cause),
             Err(Stop::Input(error)) if !error.is_bad_content() => Err(Interrupted::Local(error.to_string())),
             Err(Stop::Input(error)) => Ok(Err(error.to_string())),
-            Ok(()) if version() != before => {
+            Ok(()) if version()? != before => {
                 Ok(Err(format!("{} changed while it was being read; run again once it is complete", path.display())))
             }
             Ok(()) => Ok(Ok(extent)),

@@ -140,9 +140,7 @@ pub(crate) fn open(path: &Path) -> io::Result<File> {
 }
 
 pub(crate) fn unreadable(path: &Path, error: io::Error) -> io::Error {
-    // A failing disk has no kind of its own. This one is worth another try too.
-    let kind = if thresh_files::is_disk_failure(&error) { ErrorKind::StaleNetworkFileHandle } else { error.kind() };
-    io::Error::new(kind, format!("cannot read {}: {error}", path.display()))
+    thresh_files::reworded(&error, format!("cannot read {}: {error}", path.display()))
 }
 
 /// A file whose errors name it.

@@ -24,6 +24,11 @@ impl InputError {
         matches!(&self.cause, Cause::Unreadable(error) if error.kind() == io::ErrorKind::NotFound)
     }
 
+    /// Whether a disk or a file server has failed, which shows nothing of the file.
+    pub fn is_disk_failure(&self) -> bool {
+        matches!(&self.cause, Cause::Unreadable(error) if thresh_files::is_disk_failure(error))
+    }
+
     /// Whether the input itself is at fault. If not, this machine failed to read it, and another might succeed.
     pub fn is_bad_content(&self) -> bool {
         !matches!(self.cause, Cause::Unreadable(_) | Cause::Scratch(_))

@@ -66,6 +66,14 @@ impl Input {
         Self::inspect(path.as_ref(), name.clone()).map_err(|cause| cause.in_file(&name))
     }
 
+    /// Opens a file if it is sound BAM or CRAM. It fails only if a failing disk leaves that open.
+    pub fn open_alignments(path: impl AsRef<Path>) -> Result<Option<Self>, InputError> {
+        match Self::open(path) {
+            Err(error) if error.is_disk_failure() => Err(error),
+            opened => Ok(opened.ok().filter(Self::has_alignments)),
+        }
+    }
+
     fn inspect(path: &Path, name: String) -> Result<Self, Cause> {
         if !crate::look_at(path)?.is_file() {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file").into());

@@ -78,6 +78,14 @@ pub fn is_regular_file(path: &Path) -> bool {
     matches!(is_pipe(path), Ok(false))
 }
 
+/// The same for some paths, where the answer decides how they are read. A failing disk gives none.
+pub fn are_regular_files<'a>(paths: impl IntoIterator<Item = &'a Path>) -> Result<bool, InputError> {
+    paths.into_iter().try_fold(true, |are_all, path| match is_pipe(path) {
+        Err(error) if thresh_files::is_disk_failure(&error) => Err(InputError::unreadable(path, error)),
+        is_pipe => Ok(are_all && matches!(is_pipe, Ok(false))),
+    })
+}
+
 /// The least and the usual size of the queue of each of two pipes. While a batch is taken from one pipe, its mates collect
 /// in the other, and they may be longer reads.
 pub fn queue_bytes(batch_bytes: u64) -> RangeInclusive<u64> {

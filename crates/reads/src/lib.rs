@@ -80,7 +80,9 @@ pub use hung::{is_hung, look_at, set_hung};
 pub use index_reads::{LONGEST_INDEX, is_index};
 pub use input::{Input, Scratch};
 pub use joined::longest_window_bytes;
-pub use lane::{Lane, ReadFiles, STANDARD_INPUT, Stream, is_pipe, is_regular_file, open_file, queue_bytes};
+pub use lane::{
+    Lane, ReadFiles, STANDARD_INPUT, Stream, are_regular_files, is_pipe, is_regular_file, open_file, queue_bytes,
+};
 pub use limits::{limit_reading, limit_windows_of_pipes, set_scratch};
 pub use mates::FileStart;
 pub use open_inputs::OpenInputs;

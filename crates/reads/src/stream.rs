@@ -20,7 +20,7 @@ use crate::cut::Cutter;
 use crate::error::{Cause, InputError};
 use crate::gzip::{PARALLEL_GZIP_THREADS, ParallelGzip, SLICE_BYTES};
 use crate::input::{Input, Scratch};
-use crate::lane::{Lane, Stream, is_regular_file, open_file};
+use crate::lane::{Lane, Stream, are_regular_files, open_file};
 use crate::parse::{Parser, Reading, Sink};
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 use crate::workers::share;
@@ -51,7 +51,7 @@ impl<P: AsRef<Path>> Lane<P> {
         on_rereading: impl Fn() -> bool + Sync,
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
-        if !self.files().all(|path| is_regular_file(path.as_ref())) {
+        if !are_regular_files(self.files().map(AsRef::as_ref))? {
             return self.open(batch_bytes, PATIENCE)?.cut(batch_bytes, threads, deliver);
         }
         let inputs = self.as_ref().try_map(Input::open)?;
@@ -256,7 +256,7 @@ pub fn for_each_record_digest<E: From<InputError>>(
     path: impl AsRef<Path>,
     mut visit: impl FnMut(&str, u64) -> Result<(), E>,
 ) -> Result<(), E> {
-    if let Some(input) = Input::open(&path).ok().filter(Input::has_alignments) {
+    if let Some(input) = Input::open_alignments(&path)? {
         return alignments::digest_of_start(&input)?.map_or(Ok(()), |digest| visit("", digest));
     }
     let name = path.as_ref().display().to_string();

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use thresh_reads::{
-    FileStart, Input, LONGEST_INDEX, Lane, ReadFiles, STANDARD_INPUT, is_named_like_orphans, is_regular_file,
+    FileStart, Input, LONGEST_INDEX, Lane, ReadFiles, STANDARD_INPUT, are_regular_files, is_named_like_orphans,
     mate_file_names, numbered_file_names,
 };
 use thresh_rules::library::GivenAs;
@@ -65,7 +65,7 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
         }
         // The names inside a pipe, or inside a file that only other hosts have, cannot be looked at beforehand.
         // They are still checked when the lane is read.
-        if !(is_regular_file(&first) && is_regular_file(&second)) {
+        if !are_regular_files([&*first, &second])? {
             result.pair([first, second], &mut unpaired);
             continue;
         }
@@ -109,7 +109,10 @@ impl PairedByName {
     /// reads aside and pairs the first two others.
     fn pair_within(&mut self, run: &[PathBuf], unpaired: &mut BTreeSet<PathBuf>) -> Result<()> {
         let (mut files, mut starts) = (Vec::<PathBuf>::new(), Vec::<FileStart>::new());
-        for path in run.iter().filter(|path| unpaired.contains(*path) && is_regular_file(path)) {
+        for path in run.iter().filter(|path| unpaired.contains(*path)) {
+            if !are_regular_files([path.as_path()])? {
+                continue;
+            }
             let start = start_of(path)?;
             let belongs =
                 |first: &FileStart| first.shares_names(&start) && may_be_mates([&files[0], path], [first, &start]);
@@ -171,7 +174,7 @@ fn is_index(file: &FileStart, run: &[FileStart]) -> bool {
 
 /// Refuses two files that the user has given as mates if one of them holds index reads or UMIs.
 pub fn ensure_no_index(mates: [&Path; 2]) -> Result<()> {
-    if !mates.iter().all(|path| is_regular_file(path)) {
+    if !are_regular_files(mates)? {
         return Ok(());
     }
     let starts = [start_of(mates[0])?, start_of(mates[1])?];

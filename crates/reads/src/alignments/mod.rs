@@ -98,6 +98,7 @@ impl Kind {
         match error.downcast().map_err(io::Error::downcast) {
             Ok(RawError(error)) => Cause::Unreadable(error),
             Err(Ok(cause)) => cause,
+            Err(Err(error)) if thresh_files::is_disk_failure(&error) => Cause::Unreadable(error),
             Err(Err(error)) => {
                 AlignmentError::Damaged { format: self.name(), offset, detail: error.to_string() }.into()
             }

@@ -210,7 +210,8 @@ fn refusal(error: AlignmentError) -> io::Error {
 fn unusable(path: &Path, cause: Cause) -> io::Error {
     match cause {
         Cause::Unreadable(error) if !matches!(error.kind(), NotFound | PermissionDenied | InvalidInput) => {
-            io::Error::other(Cause::Unreadable(io::Error::other(format!("its reference, {}: {error}", path.display()))))
+            let error = thresh_files::reworded(&error, format!("its reference, {}: {error}", path.display()));
+            io::Error::other(Cause::Unreadable(error))
         }
         _ => refusal(AlignmentError::UnusableReference(cause.in_file(&path.display().to_string()).into())),
     }

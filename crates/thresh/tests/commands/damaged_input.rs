@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
 
-use crate::common::alignments::samtools;
+use crate::common::alignments::{sam_of_pairs, samtools};
 use crate::common::{Sandbox, codes, gzip, peer_addresses, random_letters, until};
 
 const JOBS: [&str; 5] = [
@@ -293,4 +293,33 @@ fn peers_outlive_a_mount_that_is_stale_or_hangs_on_one_host_unless_its_reads_may
         assert_eq!(sandbox.json(&format!("{name}/run.json"))["reads"], 400);
     }
     assert_eq!(start("apart", 3, "own", &stale)[0].0.wait().unwrap().code(), Some(75));
+}
+
+#[test]
+fn one_failed_look_at_an_input_gives_the_same_contigs_or_asks_for_a_retry() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile plant --genome-size 10k --coverage 20");
+    let [firsts, seconds] = [0, 1].map(|mate| sandbox.read(&reads[mate]));
+    sandbox.write("in_R1_val_1.fq", &firsts);
+    sandbox.write("in_R2_val_2.fq", &seconds);
+    sandbox.write("in_genome.fa", sandbox.read("reads/genome.fa"));
+    sandbox.write("reads.sam", sam_of_pairs([&firsts, &seconds], &sandbox.read("in_genome.fa")));
+    samtools(&sandbox.path(""), "view -C -T in_genome.fa -o in_reads.cram reads.sam");
+    for inputs in ["in_R1_val_1.fq in_R2_val_2.fq", "in_reads.cram --cram-reference in_genome.fa"] {
+        let job = format!("reference -k 31 -t 1 --force {inputs} -o");
+        sandbox.run(&format!("{job} expected"));
+        let has_met_fault = |look: &u32| {
+            let mut command = sandbox.command(&format!("{job} found"));
+            sandbox.watch_syncs(&mut command).env("FAILING", "in_").env("FAILING_LOOK", look.to_string());
+            let output = command.env("FAULT_MET", sandbox.path("met")).output().unwrap();
+            let said = format!("look {look}: {}", String::from_utf8_lossy(&output.stderr));
+            match output.status.code() {
+                Some(0) => sandbox.assert_same("found", "expected", &said),
+                code => assert_eq!(code, Some(75), "{said}"),
+            }
+            _ = fs::remove_dir_all(sandbox.path("found"));
+            fs::remove_file(sandbox.path("met")).is_ok()
+        };
+        assert!((1..).take_while(has_met_fault).count() > 5);
+    }
 }

@@ -179,6 +179,14 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
         errno = ESTALE;
         return -1;
     }
+    // Of the looks at files with FAILING in their paths, the one with the number FAILING_LOOK fails.
+    static _Atomic long looks;
+    const char *failing = getenv("FAILING");
+    if (failing && named && (strstr(named, failing) || has_in_path(folder, failing)) && ++looks == atol(getenv("FAILING_LOOK"))) {
+        close(creat(getenv("FAULT_MET"), 0600));
+        errno = EIO;
+        return -1;
+    }
     if (!name || !named || strlen(path) < strlen(name) || strcmp(path + strlen(path) - strlen(name), name) != 0) {
         int result = show_mode(REAL(statx)(folder, named, flags, mask, found), folder, named, found);
         if (result == 0 && getenv("TIMES")) blur_times(found);
