@@ -10,7 +10,7 @@
 
 **Test.** `the_first_reads_of_a_file_are_taken_from_head_under_pipefail`.
 
-**Cost.** A script that `set -e` ends early at such a pipeline passes for whole. Until it ends, its pipe, its `head` and its exit code are those of a script that has no more to do.
+**Cost.** [A script that `set -e` ends early](loop-that-set-e-ends-at-head-passes-as-whole.md) at such a pipeline passed for whole.
 
 ## A command that is itself killed
 

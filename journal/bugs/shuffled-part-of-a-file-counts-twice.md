@@ -26,6 +26,6 @@ A whole copy on one host still counts, with a warning, as `4d8eec97` documents.
 | Refuse whole copies too | Giving a file twice is a known way to lift its k-mers over a threshold |
 
 **Test.** `files_of_one_command_that_share_reads_are_refused_unless_that_is_allowed`, `a_command_that_is_refused_for_a_part_succeeds_once_that_is_left_out`,
-`a_pipe_is_refused_if_it_brings_a_part_of_a_file_and_counts_if_it_brings_a_copy_or_other_reads`.
+`a_pipe_is_refused_if_it_brings_a_part_or_a_copy_of_a_file_and_counts_if_it_brings_other_reads`.
 
 **Cost.** Every job of several lanes reads its saved batches once more. The refusal comes only once all reads are saved. Raw files beside trimmed ones, which drew a warning, are often refused now.
