@@ -1,7 +1,7 @@
 //! Tells from the script of a shell whether a failed pipeline may have ended it early. Its exit code is the same either way.
 //!
 //! Under `set -e` the first failure ends a shell. It is known to have had no more to do only if it ran a `<(...)` of one pipeline.
-//! Nothing tells which of its script's substitutions a shell runs, so all must be such.
+//! Nothing tells which of its script's substitutions a shell runs, so all that have a pipeline must be such.
 
 use std::fs;
 use std::path::PathBuf;
@@ -45,9 +45,11 @@ impl Script {
 fn may_end_early(script: &str) -> bool {
     let lines = script.lines().map(str::trim).filter(|it| !it.starts_with('#'));
     let script = Vec::from_iter(lines).join("\n").replace("\\\n", " ").replace("|\n", "| ");
-    let mut substitutions = script.match_indices("<(").map(|(at, mark)| &script[at + mark.len()..]).peekable();
+    let substitutions = script.match_indices("<(").map(|(at, mark)| substitution(&script[at + mark.len()..]));
+    let piped = Vec::from_iter(substitutions.filter(|it| it.contains('|')));
+    let has_several_commands = |it: &String| it.trim().trim_end_matches(';').contains([';', '\n']);
     script.split([';', '\n', '(', '{', '&']).any(is_set_e)
-        && !(substitutions.peek().is_some() && substitutions.all(is_one_pipeline))
+        && (piped.is_empty() || piped.iter().any(has_several_commands))
 }
 
 fn is_set_e(command: &str) -> bool {
@@ -57,22 +59,20 @@ fn is_set_e(command: &str) -> bool {
     words.next() == Some("set") && words.any(is_option)
 }
 
-/// Whether the text has one pipeline before the parenthesis that closes it.
-fn is_one_pipeline(text: &str) -> bool {
-    let (mut quote, mut depth, mut has_ended) = (None, 0, false);
-    for letter in text.trim_start().chars() {
+/// The text before the parenthesis that closes it, without what is quoted.
+fn substitution(text: &str) -> String {
+    let (mut quote, mut depth, mut bare) = (None, 0, String::new());
+    for letter in text.chars() {
         match (quote, letter) {
             (Some(open), _) => quote = quote.filter(|_| letter != open),
-            (_, ')') if depth == 0 => return true,
-            (_, ';' | '\n') => has_ended = true,
-            _ if has_ended && !letter.is_whitespace() => return false,
             (_, '\'' | '"') => quote = Some(letter),
+            (_, ')') if depth == 0 => break,
             (_, '(') => depth += 1,
             (_, ')') => depth -= 1,
-            _ => {}
+            _ => bare.push(letter),
         }
     }
-    true
+    bare
 }
 
 #[cfg(test)]
@@ -82,16 +82,19 @@ mod tests {
     #[test]
     fn only_set_e_with_more_to_do_ends_early() {
         for start in ["set -euo pipefail;", "set -o pipefail -o errexit\n", "set -x; set -e\n"] {
-            for rest in
-                ["for f in a b; do z $f | head; done | t", "t <(z a | head; z b | head)", "t <(z | head) <(a\nb)"]
-            {
+            for rest in [
+                "for f in a b; do z $f | head; done | t",
+                "t <(z a | head; z b | head)",
+                "t <(z | head) <(a | head\nb)",
+                "t <(function)",
+            ] {
                 assert!(may_end_early(&format!("{start}{rest}")), "{start}{rest}");
                 assert!(!may_end_early(&format!("set -uo pipefail\n# set -e\n{rest}")), "{rest}");
             }
             for rest in [
-                "t -1 <(z a | head) -2 <(z b | head;); echo",
+                "t -1 <(z a | head) -2 <(z b | head;) --list <(a; b); echo",
                 "for s in a b; do t <(z $(ls $s) | sed '9q;'); done",
-                "t <(\n  z a \\\n  | cut |\n  head\n)\n# <(a; b)",
+                "t <(\n  z a \\\n  | cut |\n  head\n)\n# <(a | b; c)",
             ] {
                 assert!(!may_end_early(&format!("{start}{rest}")), "{start}{rest}");
             }
@@ -99,7 +102,7 @@ mod tests {
     }
 
     #[test]
-    fn a_script_without_set_e_never_ends_early_whatever_else_it_has() {
+    fn no_other_text_changes_the_verdict() {
         let pieces = ["<(", ")", "(", "'", "\"", ";", "\n", "\\", "|", "#", " ", "é", "set ", "-u "];
         for seed in 0..5000 {
             let mut rng = fastrand::Rng::with_seed(seed);
@@ -107,7 +110,7 @@ mod tests {
             let parts = script.replace("set ", "");
             assert!(!may_end_early(&parts), "{parts}");
             assert!(may_end_early(&format!("set -e\n{}", script.replace("(", ""))), "{script}");
-            assert!(may_end_early(&format!("set -e\nt <(a; b)\n{script}")), "{script}");
+            assert!(may_end_early(&format!("set -e\nt <(a | b; c)\n{script}")), "{script}");
         }
     }
 }
