@@ -8,7 +8,24 @@ use rustix::io::Errno;
 pub fn is_disk_failure(error: &io::Error) -> bool {
     use ErrorKind::{NotConnected, ReadOnlyFilesystem, StaleNetworkFileHandle};
     matches!(error.kind(), NotConnected | ReadOnlyFilesystem | StaleNetworkFileHandle)
-        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::SHUTDOWN | Errno::UCLEAN | Errno::BADMSG))
+        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG))
+        || is_lost_server(error)
+}
+
+/// Whether the system has lost touch with a server. FUSE, NFS, CIFS and Lustre each say that in their own way.
+pub fn is_lost_server(error: &io::Error) -> bool {
+    const ERRNOS: [Errno; 9] = [
+        Errno::NOTCONN,
+        Errno::CONNABORTED,
+        Errno::TIMEDOUT,
+        Errno::HOSTDOWN,
+        Errno::HOSTUNREACH,
+        Errno::NETDOWN,
+        Errno::NETUNREACH,
+        Errno::REMOTEIO,
+        Errno::SHUTDOWN,
+    ];
+    Errno::from_io_error(error).is_some_and(|it| ERRNOS.contains(&it))
 }
 
 /// The same error in other words. That of a failing disk has no kind of its own, and gets another that is worth a new try.

@@ -49,7 +49,7 @@ mod whereabouts;
 
 pub use destructive::scratch_file;
 pub use drafts::Drafts;
-pub use failure::{is_disk_failure, reworded};
+pub use failure::{is_disk_failure, is_lost_server, reworded};
 pub use first_names::FirstNames;
 pub use first_out::FirstOut;
 pub use links::{ensure_may_follow, has_unknown_link, heed_indirect_input, open_input, open_to_read, read_text};

@@ -74,6 +74,7 @@ pub fn may_pass(error: &io::Error) -> bool {
     // Starting a process fails with `WouldBlock` when there are too many.
     matches!(error.kind(), OutOfMemory | QuotaExceeded | StaleNetworkFileHandle | StorageFull | WouldBlock)
         || Errno::from_io_error(error) == Some(Errno::IO)
+        || thresh_files::is_lost_server(error)
 }
 
 #[cfg(test)]
@@ -86,5 +87,6 @@ mod tests {
         assert_eq!([code_of(ErrorKind::StorageFull), code_of(ErrorKind::NotFound)], [75, 1]);
         let code_of = |errno: Errno| code(&InputError::unreadable("reads.fq".as_ref(), errno.into()).into());
         assert_eq!([Errno::STALE, Errno::IO, Errno::ACCESS].map(code_of), [75, 75, 1]);
+        assert_eq!([Errno::NOTCONN, Errno::TIMEDOUT, Errno::HOSTDOWN, Errno::SHUTDOWN].map(code_of), [75; 4]);
     }
 }
