@@ -44,7 +44,7 @@ impl SendBuffer {
     }
 }
 
-fn socket_of(stream: &Stream) -> Option<&Socket> {
+pub(crate) fn socket_of(stream: &Stream) -> Option<&Socket> {
     Some((&**stream as &dyn Any).downcast_ref::<TlsStream<Socket>>()?.get_ref().0)
 }
 
@@ -53,19 +53,11 @@ mod tests {
     use tokio::io::AsyncWriteExt;
 
     use super::*;
-    use crate::{Endpoint, Secret};
+    use crate::socket::tests::connected_ends;
 
     #[tokio::test]
     async fn either_end_of_a_connection_is_bounded_only_as_one_of_many_links() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let (endpoint, address) = (Endpoint::new(&Secret::from_bytes(b"job")), listener.local_addr().unwrap());
-        let (admit, mut admitted) = tokio::sync::mpsc::unbounded_channel();
-        let connect = async { [endpoint.dial(&address.to_string()).await.unwrap(), admitted.recv().await.unwrap()] };
-        let mut ends = tokio::select! {
-            ends = connect => ends,
-            failure = endpoint.serve(listener, |stream| drop(admit.send(stream))) => panic!("{failure:?}"),
-        };
-        for stream in &mut ends {
+        for stream in &mut connected_ends().await {
             socket2::SockRef::from(&socket_of(stream).unwrap().tcp).set_send_buffer_size(50_000).unwrap();
             for (links, bytes) in [(32, 50_000), (1000, SEND_BUFFER_BYTES_MIN)] {
                 SendBuffer::of(stream).share_among(links);

@@ -161,3 +161,42 @@ impl AsyncWrite for Socket {
         Pin::new(&mut self.tcp).poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::send_buffer::socket_of;
+    use crate::{Endpoint, Secret};
+
+    pub async fn connected_ends() -> [Stream; 2] {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (endpoint, address) = (Endpoint::new(&Secret::from_bytes(b"job")), listener.local_addr().unwrap());
+        let (admit, mut admitted) = tokio::sync::mpsc::unbounded_channel();
+        let connect = async { [endpoint.dial(&address.to_string()).await.unwrap(), admitted.recv().await.unwrap()] };
+        tokio::select! {
+            ends = connect => ends,
+            failure = endpoint.serve(listener, |stream| drop(admit.send(stream))) => panic!("{failure:?}"),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_reader_without_read_ahead_holds_no_buffer_while_it_pauses() {
+        let [mut client, mut server] = connected_ends().await;
+        forgo_read_ahead(&mut server);
+        let sent = Vec::from_iter((0..1 << 20).map(|at| (at % 251) as u8));
+        let write = async {
+            client.write_all(&sent).await.unwrap();
+            client.flush().await.unwrap();
+        };
+        let read = async {
+            for expected in sent.chunks(4096) {
+                let mut found = [0; 4096];
+                server.read_exact(&mut found).await.unwrap();
+                assert!(found == expected && socket_of(&server).unwrap().ahead.capacity() == 0);
+            }
+        };
+        tokio::join!(write, read);
+    }
+}
