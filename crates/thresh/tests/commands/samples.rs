@@ -48,7 +48,8 @@ fn other_genomes_and_repeated_reads_cost_little_and_are_named() {
         ("--profile haploid --seed 3 --genome-size 3M --coverage 6", "a mixture of genomes"),
         (PLANT, "were given twice"),
     ] {
-        let reads = format!("{plant} {}", simulate(&sandbox, "other", other));
+        let option = if other == PLANT { "--allow-overlaps" } else { "" };
+        let reads = format!("{option} {plant} {}", simulate(&sandbox, "other", other));
         let (run, aung) = assemble(&sandbox, &reads);
         assert_warns(&run, expected);
         assert_size(&run, 1e6);
