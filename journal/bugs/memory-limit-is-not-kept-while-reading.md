@@ -13,7 +13,7 @@ limited by the memory of its thread, and one thread reads a file that exceeds th
 refused by name as soon as that much of it has been read. Files are identified by digests of their first records.
 
 **Test.** `the_queues_of_pipes_are_held_to_the_limit_too`, `gzip_whose_later_reads_compress_far_better_is_read_within_the_limit` and
-`a_record_that_cannot_fit_is_refused_and_one_that_can_is_held_to_the_limit`. Without the fix, 126 MB were queued beyond `--memory`, a node took 119M of 55M, and the record was accepted.
+`a_later_record_that_cannot_fit_is_refused_and_one_that_can_is_held_to_the_limit`. Without the fix, 126 MB were queued beyond `--memory`, a node took 119M of 55M, and the record was accepted.
 
 **Cost.** The least memory rises by 52M for each lane of pipes, and by 36M and a fifteenth more if it has two. In little memory, one writer of two pipes
 may be only 18M ahead in one, instead of 96M, and more gzip files are read by one thread. A record needs about 7 bytes of memory for each of its

@@ -11,7 +11,7 @@ It loses no saved read, and goes on with more memory. By the guide, a record of 
 With the default `--batch-size`, the least memory of one node lists over 20 GB of text.
 
 **A giant record.** A batch holds whole reads, and each thread needs three bytes for each of its letters. In the least memory that refuses a record of over 10 Mb. Splitting it would need
-k, which saved reads do not know, since they serve any. Finding it at the start would take a reading of every file on every node.
+k, which saved reads do not know, since they serve any. [The chromosomes of a FASTA file](chromosome-ends-a-started-job.md) are now found at the start. One in a pipe, after short records, or late in a large file is not.
 
 **A long window in a pipe.** The decoder needs it in one piece of memory. Until it comes, the pipe is the very bytes of one that fits. To count 128 MiB for each pipe at the start would
 raise the least memory of one node from 107M to over 360M, and refuse jobs that succeed today. A window in a mapped file was not built: its pages count as resident too, and no checksum guards them.

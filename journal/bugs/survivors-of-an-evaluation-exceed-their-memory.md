@@ -10,6 +10,6 @@ The first guess, that the fault lay in counting the peers and not the present te
 
 **Fix.** Buckets that are too many now [spill in groups](../../crates/pool/src/groups.rs), which alone gave 90M. A window of the sample ends after 200,000 records. The case then takes 74M of its 77M.
 
-**Test.** `the_sample_for_the_plan_keeps_within_the_least_memory`, `more_buckets_than_the_pool_has_write_buffers_for_keep_their_records_and_the_limit`.
+**Test.** `the_survivors_of_an_evaluation_keep_within_the_least_memory`, `the_sample_for_the_plan_keeps_within_the_least_memory`, `more_buckets_than_the_pool_has_write_buffers_for_keep_their_records_and_the_limit`.
 
 **Cost.** Grouped records are written twice. A plan may be made of shorter windows, as it is with more threads. No count depends on it.

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """Promise: --memory is kept by spilling, or is refused at the start (P25).
 
-What happens: the memory that thresh asks for is given, and the job ends when it reaches a record of 30 Mb.
+What happens: the memory that thresh asks for is given, and the job ends when it reaches a record of 30 Mb that follows many short ones.
 
-Cause: a record is never split, and a thread holds its batch whole.
+Cause: a record is never split, and a thread holds its batch whole. A file is searched for such only if it begins with a chromosome.
 
-With CONTROL=1 the same letters are 300 records.
+With CONTROL=1 the long record comes first.
 """
 import re
 from pathlib import Path
@@ -13,7 +13,8 @@ from pathlib import Path
 from lib import CONTROL, dna, end, last_line, start
 
 piece = dna(100_000)
-Path("long.fa").write_text(f">piece\n{piece}\n" * 300 if CONTROL else f">chromosome\n{piece * 300}\n")
+records = [f">piece\n{piece}\n" * 30, f">chromosome\n{piece * 300}\n"]
+Path("long.fa").write_text("".join(records[::-1] if CONTROL else records))
 job = "assemble --unitigs -k 31 --nodes 1 -t 1 long.fa -o out -m"
 start(f"{job} 1M", "log").wait(100)
 least = re.findall(r"at least (\d+M)", Path("log").read_text())[-1]
