@@ -1,4 +1,4 @@
-# Very deep long reads in a pipe exceed `--memory` (open)
+# Very deep long reads in a pipe exceed `--memory` (open in part)
 
 **Found by.** It had been a stated limit. The developer of the readers, a model, measured it.
 
@@ -10,6 +10,11 @@ The least memory has room for it only under `--long-reads`, by the size of a fil
 **What was tried.** The first guess was the write buffers of the hits, which grow with the amount of reads. Those now [spill in groups](survivors-of-an-evaluation-exceed-their-memory.md), and the case still took 76M.
 Stacks at each new peak showed under 59M while the reads were placed, 61M in cutting, 70M in choosing and 77M in asking for the gaps. With 1 Mb, 50x keeps the limit of 55M, 900x takes 64M and 1,200x takes 72M.
 
-**Why it is open.** Those steps would have to work on parts of a chunk, or of one contig's reads. Using only some of the reads would change the contigs.
+**Fix.** Beyond 32x, the contigs are sorted into as many more chunks as the reads are deeper. A plant of 1 Mb at 1,200x then takes 52M for 71M, of 55M. Its contigs are the same.
 
-**Test.** [The script](../../tests/known/genomes/very-deep-long-reads-in-a-pipe-exceed-memory.py) is expected to fail.
+**Test.** `long_reads_that_are_a_thousand_deep_in_a_pipe_keep_within_the_least_memory`.
+
+**Cost.** More and smaller tasks for deep reads. That case took 33 s of processor time for 31 s, in one run each.
+
+**What is left.** A chunk has at least one contig. If the short reads make one contig of that megabase, the node takes 66M. The rule that cuts a contig would have to take its reads in parts, and
+using only some of them would change the contigs. [The script](../../tests/known/genomes/very-deep-long-reads-in-a-pipe-exceed-memory.py) is expected to fail.

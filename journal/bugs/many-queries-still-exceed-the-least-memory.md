@@ -1,9 +1,14 @@
-# Many queries at once still exceed the least memory (open)
+# Many queries at once still exceeded the least memory
 
 **Found by.** A rerun of the scripts of known bugs on a development build of `e2ddbb22`.
 
 **How it showed.** 160 commands `thresh query --fasta` asked a serving job of three nodes at k=127, which had the least memory that it accepts. A node took 64M of its 55M, under load and without.
 
-**Cause.** Not traced. Requests that wait have had a bounded room since the first fix, so something else has grown. A release build was not measured.
+**Cause.** A request that waited for room was not read, but its socket had read 64 KiB ahead. And requests of up to 32 KiB needed no room, as the first six pieces of every lookup are.
+By arithmetic that is up to 15M for 160 clients. The node took 12M more than with two.
 
-**Test.** It has no expected failure, and no fix was tried.
+**Fix.** A client's connection does not read ahead, and all its requests of over 4 KiB wait for room. The same case takes 53M, where it took 60M just before, and 48M with two clients.
+
+**Test.** `a_reader_without_read_ahead_holds_no_buffer_while_it_pauses`. The whole case takes minutes of 160 processes, so `the_limit_is_kept_however_many_clients_look_up_at_once` stays at 48.
+
+**Cost.** A system call for each 4 KiB that a client sends, which was not timed. Each connection still holds up to one record of TLS, which is 16 KiB, twice.

@@ -158,7 +158,8 @@ fn a_count_above_two_to_the_32_is_exact() {
     let count = READS * KMERS_PER_READ;
     assert!(count > 1 << 32);
 
-    let mut job = sandbox.start("assemble --unitigs -k 31 --min-count 2 --nodes 2 --serve -o out first second");
+    let mut job =
+        sandbox.start("assemble --unitigs -k 31 --min-count 2 --nodes 2 --serve -o out --allow-overlaps first second");
     sandbox.wait_for("out/contigs.fa", &mut job);
     assert_eq!(
         sandbox.run(&format!("query --state-dir out/state {}", "T".repeat(31))),

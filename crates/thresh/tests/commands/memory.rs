@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -51,6 +52,23 @@ fn long_reads_and_the_contigs_of_megabases_that_they_make_keep_within_the_least_
     let complaint = sandbox.fail(&format!("assemble -o refused {TEAM} --memory 8M {job}"));
     assert!(assert_fits(&sandbox, job, needed(&complaint)) > 0, "nothing was spilled");
     assert!(sandbox.json("out/run.json")["n50"].as_u64() > Some(2_000_000));
+}
+
+#[test]
+fn long_reads_that_are_a_thousand_deep_in_a_pipe_keep_within_the_least_memory() {
+    let sandbox = Sandbox::new();
+    sandbox
+        .run("simulate -t 2 -o . --profile plant --ploidy 1 --genome-size 1M --long-reads nanopore --long-coverage 50");
+    let job = "assemble --nodes 1 -t 1 -o out L1_R1.fq L1_R2.fq --long-reads - --memory";
+    let mebibytes = needed(&sandbox.fail(&format!("{job} 8M")));
+    let mut running = sandbox.spawn(sandbox.command(&format!("{job} {mebibytes}M")).stdin(Stdio::piped()));
+    let (mut pipe, reads) = (running.0.stdin.take().unwrap(), sandbox.read("long.fq"));
+    (0..20).for_each(|_| pipe.write_all(reads.as_bytes()).unwrap());
+    drop(pipe);
+    assert!(running.0.wait().unwrap().success());
+    // Reading the pipe takes the rest.
+    let of_node = mebibytes - 52;
+    assert!(peaks(&sandbox)[0] <= of_node << 20, "{:?} of {of_node}M", peaks(&sandbox));
 }
 
 #[test]

@@ -164,7 +164,7 @@ fn files_of_long_reads_are_never_taken_for_overlooked_mates() {
     let sandbox = Sandbox::new();
     sandbox.run("simulate --genome-size 30k --long-reads hifi -o r");
     std::fs::copy(sandbox.path("r/long.fq"), sandbox.path("r/cell.fq")).unwrap();
-    let args = "reference -o out r/L1_R1.fq r/L1_R2.fq --long-reads r/long.fq,r/cell.fq";
+    let args = "reference -o out --allow-overlaps r/L1_R1.fq r/L1_R2.fq --long-reads r/long.fq,r/cell.fq";
     let output = sandbox.command(args).output().unwrap();
     let log = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success() && log.contains("cell.fq") && !log.contains("share read names"), "{log}");
@@ -377,7 +377,7 @@ fn bam_and_cram_give_the_assembly_of_the_same_reads_as_fastq() {
             }
         }
     }
-    sandbox.run(&format!("{CLUSTER} run_1.bam run_2.bam"));
+    sandbox.run(&format!("{CLUSTER} --allow-overlaps run_1.bam run_2.bam"));
     assert_eq!(sandbox.json("found/run.json")["pairs"], texts[0].lines().count() / 2);
     assert!(sandbox.fail(&format!("{CLUSTER} run.cram")).contains("--cram-reference"));
     assert!(sandbox.fail(&format!("{CLUSTER} -1 run_1.bam -2 run_2.bam")).contains("among the READS"));

@@ -41,7 +41,7 @@ fn pairs_that_are_not_mates_bring_a_warning() {
     // Each read is its own mate, so no two face each other.
     sandbox.write("copy.fq", sandbox.read(&files[0]));
     for command in ["reference -o expected", "assemble -t 3 -o out"] {
-        let log = log_of(&sandbox, &format!("{command} -1 {} -2 copy.fq", files[0]));
+        let log = log_of(&sandbox, &format!("{command} --allow-overlaps -1 {} -2 copy.fq", files[0]));
         assert!(log.lines().any(|line| line.contains("WARN") && line.contains("assembled as single reads")), "{log}");
     }
     assert!(sandbox.read("out/run.json").contains("assembled as single reads"));

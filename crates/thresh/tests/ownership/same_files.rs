@@ -65,7 +65,7 @@ fn other_reads_of_the_same_size_and_time_are_noticed() {
 
 #[test]
 fn files_of_mates_that_have_exchanged_their_names_are_noticed() {
-    let (sandbox, args) = (Sandbox::new(), format!("assemble -k 21 -t 2 {KEPT} -1 a.fq -2 b.fq"));
+    let (sandbox, args) = (Sandbox::new(), format!("assemble -k 21 -t 2 {KEPT} --allow-overlaps -1 a.fq -2 b.fq"));
     put(&sandbox, "a.fq", reads(1));
     put(&sandbox, "b.fq", reads(1).replace("@r", "@r longer"));
     sandbox.run(&format!("{args} -o out"));
@@ -180,7 +180,7 @@ fn a_result_that_was_edited_is_not_replaced_though_it_has_its_size_and_time() {
 #[test]
 fn reads_that_were_saved_without_their_pairs_do_not_pass_for_pairs_once_they_are_gone() {
     let sandbox = Sandbox::new();
-    let args = format!("assemble -k 21 -t 2 {KEPT} s_R1.fq s_R2.fq");
+    let args = format!("assemble -k 21 -t 2 {KEPT} --allow-overlaps s_R1.fq s_R2.fq");
     ["s_R1.fq", "s_R2.fq"].iter().for_each(|name| sandbox.write(name, reads(1)));
     sandbox.run(&format!("{args} --unitigs -o first"));
     ["s_R1.fq", "s_R2.fq"].iter().for_each(|name| fs::remove_file(sandbox.path(name)).unwrap());

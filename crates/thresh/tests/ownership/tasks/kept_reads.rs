@@ -206,7 +206,7 @@ fn an_interrupted_evaluation_with_a_stream_starts_without_its_file_only_for_its_
 fn mates_that_an_evaluation_has_saved_apart_are_known_for_those_of_the_assembly() {
     let sandbox = two_samples();
     sandbox.write("b.fq", sandbox.read("a.fq").replace('I', "H"));
-    let mates = "--state-dir kept -1 a.fq -2 b.fq";
+    let mates = "--state-dir kept --allow-overlaps -1 a.fq -2 b.fq";
     sandbox.run(&format!("assemble -k 21 --min-count 1 -t 1 -o a {mates}"));
     sandbox.run(&format!("{} --keep-state {mates}", evaluation("a")));
     ["a.fq", "b.fq"].iter().for_each(|name| fs::remove_file(sandbox.path(name)).unwrap());
