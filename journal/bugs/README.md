@@ -56,6 +56,7 @@ not in this repository, since the tests have taken their place.
 - [`thresh check` passed a shared OUT that had lost all parts of two hosts](check-passes-though-parts-are-gone.md)
 - [Under `--peers`, `thresh check` knew only the reads of the node that had published](check-under-peers-passes-an-earlier-sample.md)
 - [Checkpoints of different stages could have one version](checkpoints-of-two-stages-have-one-version.md)
+- [A chromosome ended a job that had the memory it was told to take](chromosome-ends-a-started-job.md)
 - [A cleaner cost a job batches that its nodes could still read](cleaner-during-a-submit-loses-acknowledged-batches.md)
 - [A cleaner in OUT let a requeued job take other reads](cleaner-in-out-lets-a-requeued-job-take-other-reads.md)
 - [On NFS, batches were acknowledged into deleted files](cleaner-on-nfs-lets-batches-be-acknowledged-into-deleted-files.md)
@@ -182,6 +183,7 @@ not in this repository, since the tests have taken their place.
 - [The example script ran a job again that had been stopped in a full OUT](example-script-runs-a-job-again-that-was-stopped-in-a-full-out.md)
 - [A stopped job is run again, or finished by a node that was cut off](example-script-runs-a-stopped-job-again.md)
 - [The example script could send SIGTERM to an unrelated process](example-script-signals-a-stale-process-number.md)
+- [One failed look at a file unpaired its mates](failed-look-at-a-file-unpairs-the-mates.md)
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
 - [A disk that failed as its node started gave exit code 1](failing-disk-at-the-start-asks-for-no-retry.md)
 - [One error of a disk made `matrix` exit with 1](failing-disk-refuses-a-matrix.md)
@@ -337,18 +339,20 @@ not in this repository, since the tests have taken their place.
 - [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [A very long gap exceeded the memory](long-gap-exceeds-memory.md)
 - [Long reads were placed by sequence of several copies](long-reads-drop-copies-of-a-tandem-duplication.md)
-- [Very deep long reads in a pipe exceed `--memory` (open)](long-reads-in-a-pipe-exceed-memory.md)
+- [Very deep long reads in a pipe exceed `--memory` (open in part)](long-reads-in-a-pipe-exceed-memory.md)
 - [Long reads make a few false joins (open)](long-reads-make-a-few-false-joins.md)
 - [The long reads of a relative were used](long-reads-of-a-relative-are-now-used.md)
 - [Long reads of another variety give the contigs their structure (open in part)](long-reads-of-another-variety-give-their-structure.md)
 - [The look at the files of a pipe's writers closed public results, or hung](look-at-a-writers-files-closes-results-or-hangs.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
+- [A loop that `set -e` ends at `head` passed as a whole pipe](loop-that-set-e-ends-at-head-passes-as-whole.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
 - [A lossy host's connection was renewed in vain](lossy-hosts-connection-is-renewed-in-vain.md)
 - [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
 - [A lost host delayed the exits of the voters by a second](lost-host-delays-the-exits.md)
+- [A lost network mount asked for no retry](lost-network-mount-asks-for-no-retry.md)
 - [A lost rack failed a job whose stream was closed](lost-rack-fails-a-job-whose-stream-is-closed.md)
 - [One peer that had lost its record refused the resuming of a job](lost-record-of-one-peer-refuses-the-resume.md)
 - [Under `--peers`, a lost or renewed secret stranded the acknowledged reads](lost-secret-strands-a-peers-jobs-acknowledged-reads.md)
@@ -356,7 +360,7 @@ not in this repository, since the tests have taken their place.
 - [A majority that lost the race to publish exited with 75 beside the right contigs](majority-that-loses-the-race-to-publish-fails.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
 - [A thousand doubtful lanes exceeded `--memory`](many-lanes-exceed-memory.md)
-- [Many queries at once still exceed the least memory (open)](many-queries-still-exceed-the-least-memory.md)
+- [Many queries at once still exceeded the least memory](many-queries-still-exceed-the-least-memory.md)
 - [Many clients at once took the nodes over `--memory`](many-submits-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
 - [Two pipes of mates counted twice if one host paired them and another did not](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
@@ -745,6 +749,7 @@ not in this repository, since the tests have taken their place.
 - [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
 - [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)
 - [A watcher that outlived its allocation requeued the job for ever](watcher-that-outlives-its-allocation-requeues-the-job-for-ever.md)
+- [A whole copy on one host counted twice](whole-copy-on-one-host-counts-twice.md)
 - [A replaced host that was back locked out its spare](woken-host-locks-out-its-spare.md)
 - [A woken node answered after the stop](woken-node-answers-after-the-stop.md)
 - [A publisher that wakes mixes two assemblies](woken-publisher-mixes-two-assemblies.md)
