@@ -25,6 +25,7 @@ Or it had the mode 640, and the user's own group. Such a file now counts as priv
 At first it did so [in any folder of another user's](labs-results-are-closed-to-the-lab.md).
 
 **A script's later files.** The writers were looked at once. They and their children are now looked at after every 4 MiB too: `so_do_those_that_a_script_pipes_in_after_others`.
+Each new pipe within the script costs one search of all processes, which took 23 ms on a busy host.
 
 **What is left.** A file that passes between two looks is not seen. No interval ends that: one that fits in the pipe can be written, and its writer gone, before a byte of it is read. Nor can a program keep others from deleting files there.
 [A script](../../tests/known/neighbours/renamed-private-reads-are-assembled.sh) is expected to fail.

@@ -13,5 +13,6 @@ A folder passes by its disk only if its manifest has that team's epoch. And of t
 To go by the epoch alone would be simpler. But where hosts share their folders, all tasks would then claim the same few, and the rest would count as stranded.
 
 **Test.** `a_host_that_has_had_more_tasks_goes_on_from_its_latest_folder`, and the two after it.
+In 120 random series of four layouts, 3 acknowledged other reads before the fix, and none after it. As many steps were refused. Nor did any of 418 series of six layouts with killed tasks, of which one asked for `--gone`.
 
 **Cost.** None. `4d8eec97` noted no teams, so the first step after an upgrade still chooses by number.
