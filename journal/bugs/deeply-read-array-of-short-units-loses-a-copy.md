@@ -34,7 +34,16 @@ The samples have 1,200 arrays of two to five units of 50 to 400 bases, with inse
 | That, and the longer way from 90 on | 2 | 11 | 265 | |
 | **From 1.25 times the depth, and from 94 bases on** | **1** | **11** | **258** | |
 
-Heterozygous ordinary samples lose under 0.1% of their auNG. The rice hybrid has real long indels, and its contigs now have the insertions of both parents.
-Its N50 falls from 111 to 99 kb, and it covers 1.3 points more of each parent. Its NGA50 goes from 57.5 to 40.6 kb by the first parent, and from 44.0 to 44.5 by the second.
+Heterozygous ordinary samples lose under 0.1% of their auNG. The rice hybrid has real long indels, and taking the longer allele of each cost it an eighth of its NG50.
+No mate skips more than an insert, so beyond 1,200 bases the shorter way is taken again. `the_longer_way_is_taken_only_if_mates_can_have_skipped_the_difference` asks the rule itself.
+
+| The longer way is taken | Wrong of 1,200 heterozygous arrays | Rice: NG50, kb | auNGA | NGA50 |
+|---|---|---|---|---|
+| Never | 61 | 110 | 75 | 45 |
+| From 95 bases on | 39 | 98 | 65 | 42 |
+| From 95 to 500 | 39 | 110 | 72 | 45 |
+| **From 95 to 1,200** | **39** | **111** | **72** | **43** |
+
+The figures of rice are means over four sets of reads, and over both parents as the reference. One NGA50 says little: under one rule it ranges from 32 to 53 kb.
 
 **Still open.** The tester's samples now have 0 wrong arrays of 60 with inserts of 700, and 1 with 550, for 28 and 22. In the samples above, about one array in 800 loses a unit in an inbred sample, and one in 35 in a heterozygous one, mostly where a unit has an allele or under 94 bases. [The script](../../tests/known/genomes/array-of-a-heterozygous-sample-loses-a-unit.py) is expected to fail. The case at 20x, which was too, now passes.

@@ -5,6 +5,7 @@
 
 use super::consensus::{ReadCounts, Stop};
 use super::paths::LONGEST_SMALL_INDEL;
+use super::routes::Branch;
 use super::{Depth, Hit, PairRules, Route};
 use crate::{Coverage, UnitigEnd};
 
@@ -196,14 +197,19 @@ impl PairRules {
         let longest = if depth.is_deep() { LONGEST_DEEP_REPEAT_KMERS } else { LONGEST_REPEAT_KMERS };
         let repeat = if anchor.kmers <= longest { Verdict::Repeat } else { Verdict::LongRepeat };
         let branches = first_to_each(connections).filter(|&at| counts(&&connections[at]));
-        if !self.collapses || !(2..=MOST_BRANCHES).contains(&branches.clone().count()) {
+        let count = branches.clone().count();
+        if !self.collapses || !(2..=MOST_BRANCHES).contains(&count) {
             return repeat(first);
         }
-        let branches = branches.map(|at| (at, self.branch(end, &connections[at], told(&connections[at]))));
-        let (best, way) = branches.clone().min_by(|a, b| a.1.compare(&b.1)).expect("there are two");
+        let mut ways = [Route([0; _]); MOST_BRANCHES];
+        for (way, at) in ways.iter_mut().zip(branches.clone()) {
+            *way = self.branch(end, &connections[at], told(&connections[at]));
+        }
+        let chosen = Branch::best(&ways[..count]);
+        let (best, way) = (branches.clone().nth(chosen).expect("it is one of them"), ways[chosen]);
         let is_allele =
-            |(at, branch)| self.are_alleles(anchor, [&connections[best], &connections[at]], way.course(&branch));
-        if branches.filter(|it| it.0 != best).all(is_allele) { Verdict::Alleles(best) } else { repeat(best) }
+            |(at, branch)| self.are_alleles(anchor, [&connections[best], &connections[at]], way.course(branch));
+        if branches.zip(&ways).filter(|it| it.0 != best).all(is_allele) { Verdict::Alleles(best) } else { repeat(best) }
     }
 
     /// Whether two haplotypes can explain why the neighbour of an anchor is at two distances that differ by `bases`.

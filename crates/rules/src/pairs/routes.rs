@@ -8,11 +8,12 @@
 //! it last. Where two branches meet again, the fork takes the cheaper way. Costs are the same in both directions, so the two forks
 //! of a bubble agree.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use thresh_dna::mix;
 
-use super::{Connection, Depth, PairRules, Position};
+use super::{Connection, Depth, LONGEST_INSERT, PairRules, Position};
 use crate::UnitigEnd;
 
 /// The hops that are taken once the extensions are final. Repeats are set aside between each two of these runs.
@@ -28,6 +29,8 @@ const THIN_DEPTH: Depth = Depth::percent(50);
 const THIN_BASES: i32 = 4;
 /// No doubt about one anchor costs so many bases. A way that is cheaper by more than that lacks part of the other.
 const MOST_BASES_OF_DOUBT: i32 = INEXACT_BASES + THIN_BASES * THIN_DEPTH.0 as i32;
+/// Mates may have skipped so many bases of a tandem array.
+const SKIPPED_BASES: RangeInclusive<u64> = MOST_BASES_OF_DOUBT as u64 + 1..=LONGEST_INSERT as u64;
 /// The lowest bits of a cost, in which hashes of the connections add up. They decide between ways of equal length.
 const TIE_BITS: u32 = 15;
 const COST_BITS: u32 = 30;
@@ -76,16 +79,25 @@ impl Branch {
         }
     }
 
-    /// The lesser branch is preferred. It is the cheaper way to where they meet, or else the one with more anchors, or the nearer.
-    ///
-    /// Of a long indel the longer allele is preferred. The shorter may be none, but the way of mates that skip a unit of a tandem array.
-    pub(super) fn compare(&self, other: &Self) -> Ordering {
-        let key = |it: &Self| (Reverse(it.anchors().len()), it.0[0] % (1 << COST_BITS));
+    /// Of two branches that do not meet, the one with more anchors is preferred, or else the nearer.
+    fn rank(&self) -> impl Ord + use<> {
+        (Reverse(self.anchors().len()), self.0[0] % (1 << COST_BITS))
+    }
+
+    /// Whether this is preferred to another branch. Of two that meet, the cheaper way is, unless it may be no allele, but the way of
+    /// mates that skip a unit of a tandem array.
+    fn beats(&self, other: &Self) -> bool {
         match self.meeting(other) {
-            Some([own, others]) if own.abs_diff(others) >> TIE_BITS > MOST_BASES_OF_DOUBT as u64 => others.cmp(&own),
-            Some([own, others]) => own.cmp(&others),
-            None => key(self).cmp(&key(other)),
+            Some([own, others]) if SKIPPED_BASES.contains(&(own.abs_diff(others) >> TIE_BITS)) => own > others,
+            Some([own, others]) => own < others,
+            None => self.rank() < other.rank(),
         }
+    }
+
+    /// The position of the branch that a fork takes. Three can beat each other in a circle, so it is the one that the fewest beat.
+    pub(super) fn best(all: &[Self]) -> usize {
+        let losses = |own: &Self| all.iter().filter(|&other| other != own && other.beats(own)).count();
+        (0..all.len()).min_by_key(|&at| (losses(&all[at]), all[at].rank(), all[at].0[0])).expect("a fork has branches")
     }
 }
 
@@ -109,5 +121,29 @@ impl PairRules {
     #[inline]
     pub fn route(&self, end: UnitigEnd, by: &Connection, beyond: Route) -> Route {
         Route(*self.branch(end, by, beyond).0.first_chunk().expect("a branch is longer than a route"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A branch that enters by an end of its own, and meets all others after so many bases.
+    fn way(entry: u64, bases: u64) -> Branch {
+        Route([entry << COST_BITS | 50 << TIE_BITS, 9 << COST_BITS | bases << TIE_BITS, 0, 0, 0])
+    }
+
+    #[test]
+    fn the_longer_way_is_taken_only_if_mates_can_have_skipped_the_difference() {
+        let best = [30, 300, 5000].map(|more| Branch::best(&[way(1, 200), way(2, 200 + more)]));
+        assert_eq!(best, [0, 1, 0]);
+    }
+
+    #[test]
+    fn the_order_of_three_branches_that_beat_each_other_in_a_circle_does_not_matter() {
+        let [a, b, c] = [way(1, 200), way(2, 260), way(3, 320)];
+        assert!(a.beats(&b) && b.beats(&c) && c.beats(&a));
+        let orders = [[a, b, c], [a, c, b], [b, a, c], [b, c, a], [c, a, b], [c, b, a]];
+        assert_eq!(orders.map(|all| all[Branch::best(&all)]), [a; 6]);
     }
 }
