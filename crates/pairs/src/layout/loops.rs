@@ -20,8 +20,8 @@ struct Sent<'a>(Approach, Sequence<'a>);
 
 impl<'a> Record<'a> for Sent<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        let Approach { repeat, from, chain, gap, is_deep, depth, pairs } = self.0;
-        let of_anchor = u64::from(is_deep) << 24 | u64::from(depth.0) << 16 | u64::from(pairs);
+        let Approach { repeat, from, chain, gap, suits_loop, depth, pairs } = self.0;
+        let of_anchor = u64::from(suits_loop) << 24 | u64::from(depth.0) << 16 | u64::from(pairs);
         ((repeat, from, chain, u64::from(gap as u32) << 32 | of_anchor), self.1).write(out);
     }
 
@@ -33,7 +33,7 @@ impl<'a> Record<'a> for Sent<'a> {
                 from,
                 chain,
                 gap: (rest >> 32) as i32,
-                is_deep: rest >> 24 & 1 == 1,
+                suits_loop: rest >> 24 & 1 == 1,
                 depth: Depth((rest >> 16) as u8),
                 pairs: rest as u16,
             },

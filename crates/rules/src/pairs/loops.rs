@@ -3,6 +3,7 @@
 //! The two terminal repeats of a young retrotransposon are the usual case, and a tandem duplication is another. The genome
 //! reads A R B R C. Two open ends run into each side of the repeat R, and one on each side belongs to the chain B. The
 //! only other reading is A R C with a separate circle of B and R, which would have to be as deep as the chromosome.
+//! Large plasmids often are, so B must be short enough for a retrotransposon.
 //!
 //! Inverted copies are left alone, since B could then lie either way round.
 
@@ -15,6 +16,8 @@ const DEEPEST_REPEAT: Depth = Depth::percent(250);
 /// deviations.
 const LEAST_PERCENT_OF_OTHER_MOLECULE: u128 = 112;
 const DEVIATIONS: u128 = 4;
+/// The longest retrotransposons of plants have about so many k-mers.
+const MOST_KMERS_IN_LOOP: u64 = 25_000;
 
 /// An open end whose extension runs into a repeat of two copies. Those of one repeat are ordered by the side that they enter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,8 +30,9 @@ pub struct Approach {
     pub chain: u64,
     /// The number of bases between the open end and the repeat. It is negative if they overlap.
     pub gap: i32,
-    /// Whether the anchor of the open end [is deep](Depth::is_deep).
-    pub is_deep: bool,
+    /// Whether the anchor of the open end may be part of a loop. A [deep](Depth::is_deep) one is passed more than once, and a very long
+    /// one may be a plasmid's.
+    pub suits_loop: bool,
     /// Its depth as it was read. In a small genome, a few plasmids can pass for a bias of their GC, which would even them out.
     pub depth: Depth,
     /// About the number of the pairs in its nearer half, as far as this holds it. The other half may make an approach too.
@@ -63,7 +67,7 @@ impl PairRules {
             from,
             chain,
             gap: hit.start,
-            is_deep: self.depth(corrected).is_deep(),
+            suits_loop: !self.depth(corrected).is_deep() && anchor.kmers <= MOST_KMERS_IN_LOOP,
             depth: self.depth(anchor),
             pairs: (anchor.total_count / self.kmers_per_read / 4).min(u16::MAX.into()) as u16,
         })
@@ -80,8 +84,7 @@ pub fn joins_through_repeat(approaches: &[Approach], len: usize) -> Option<[[usi
     let [[first, last]] = Vec::from_iter([[0, 2], [0, 3], [1, 2], [1, 3]].into_iter().filter(is_loop))[..] else {
         return None;
     };
-    // A deep loop is passed more than once.
-    let is_passed_once = !approaches[first].is_deep && !approaches[last].is_deep;
+    let is_suited = approaches[first].suits_loop && approaches[last].suits_loop;
     // Each end of the loop is joined to the approach on the far side that is not its own.
     let other_on_same_side = |approach: usize| approach ^ 1;
     let joins = [[first, other_on_same_side(last)], [other_on_same_side(first), last]];
@@ -90,5 +93,5 @@ pub fn joins_through_repeat(approaches: &[Approach], len: usize) -> Option<[[usi
     let is_molecule = differ_in_depth(
         [[first, last], [first, last].map(other_on_same_side)].map(|two| two.map(|at| &approaches[at])),
     );
-    (is_passed_once && !is_molecule && joins.into_iter().all(|join| overlap(join) <= len)).then_some(joins)
+    (is_suited && !is_molecule && joins.into_iter().all(|join| overlap(join) <= len)).then_some(joins)
 }

@@ -184,6 +184,20 @@ fn a_plasmid_that_shares_a_repeat_with_the_chromosome_is_not_spliced_into_it() {
 }
 
 #[test]
+fn a_large_plasmid_is_not_spliced_into_a_chromosome_of_its_own_depth() {
+    for seed in SEEDS {
+        let mut sample = Sample::new(seed);
+        let repeat = sample.random(1300);
+        let molecules = [sample.random(40_000) + &repeat + &sample.random(40_000), sample.random(60_000) + &repeat];
+        sample.read(&molecules[0], 40);
+        sample.read_circle(&molecules[1], 40);
+        sample.assemble_seed(seed, "");
+        let found = sample.molecules_in_contigs(&molecules, &[10_000]);
+        assert!(found.iter().sum::<usize>() == 2 && !found.contains(&2), "{seed}: {found:?}");
+    }
+}
+
+#[test]
 fn plasmids_do_not_pass_for_a_bias_of_their_gc() {
     for seed in SEEDS {
         let (mut sample, mut molecules) = (Sample::new(seed), Vec::new());
