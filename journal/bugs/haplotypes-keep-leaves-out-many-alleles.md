@@ -47,4 +47,16 @@ What is left at 100x was not traced. A sixth of those repeats are identical, and
 
 **Cost.** Below k=113, accurate reads take up to twice the tiles, as noisy ones always did. That was not timed.
 
-**Still open.** Both haplotypes are now written, where `4d8eec97` wrote one and a half, so more gaps are filled from the two or three reads of one haplotype. At the same k and spacing, a filled megabase has about 44 cuts for 25. With 10x of HiFi reads, the first sample has 8 cuts a Mb.
+**A second cause.** Both haplotypes are now written, where `4d8eec97` wrote one and a half. A gap has the reads of only one of them, and often just one read. No tile could change a base of a good HiFi read.
+
+**A second fix.** With `keep`, tiles outvote one such read or two noisy ones, unless a tile agrees with those. The mended base is in lower case.
+`the_short_reads_mend_a_wrong_base_of_the_only_long_read_of_a_kept_haplotype` fails without it.
+
+| Cuts a Mb in 3 Mb of `plant`, with 5x of long reads | Before | Now | `4d8eec97` |
+|---|---|---|---|
+| HiFi, three samples at 40x | 18.1 | 8.8 | 12.8 |
+| HiFi, a fourth | 23.0 | 14.0 | |
+| HiFi, at 20x | 21.8 | 17.9 | |
+| Nanopore, at 40x and 20x | 392, 230 | 215, 216 | |
+
+In the first three, a tile in every four k-mers gave 16.5 instead, and arms of 20 bases 26.1. [Without `keep`](one-hifi-read-leaves-its-wrong-bases-in-a-gap.md), the rule does as much harm as good.

@@ -234,11 +234,16 @@ impl Draft {
         let sites = tally(self.bases.len(), &aligned).1;
         let wins = |site: &&Site| {
             let (confidence, is_indel) = (self.confidence_at(&site.range), site.rival.len() != site.range.len());
-            confidence < if is_indel { SURE_OF_LENGTH } else { SURE_OF_BASE }
+            // With half of the reads, many gaps have only one. Otherwise such a base is more often true, and in a hole of the tiles.
+            let sure_of_base = if tiling.keeps_alleles && site.for_draft == 0 { SURE } else { SURE_OF_BASE };
+            confidence < if is_indel { SURE_OF_LENGTH } else { sure_of_base }
                 && site.for_rival > site.for_draft + u16::from(confidence)
                 && self.may_edit(site)
         };
         let edits = Vec::from_iter(sites.iter().filter(wins));
+        for site in edits.iter().filter(|site| site.rival.len() == site.range.len()) {
+            self.confidences[site.range.clone()].iter_mut().for_each(|it| *it = (SURE_OF_BASE - 1).min(*it));
+        }
         self.apply(&edits);
 
         let (mut edits, mut shift) = (edits.iter().peekable(), 0);

@@ -29,6 +29,8 @@ const LEAST_SURVEYED_BASES: u64 = 100_000;
 pub struct Survey {
     /// Whether the short reads show no sign of alleles.
     is_inbred: bool,
+    /// Whether both alleles are written.
+    pub(super) keeps_alleles: bool,
     /// The bases of the contigs that may be joined.
     pub contig_bases: u64,
     /// The bases of the reads.
@@ -60,7 +62,12 @@ pub enum Unused {
 impl Survey {
     /// Begins the survey of a sample whose graph has these rules.
     pub fn new(rules: &PairRules) -> Self {
-        Self { is_inbred: !(rules.may_be_heterozygous || rules.collapses || rules.keeps_alleles), ..Self::default() }
+        let keeps_alleles = rules.keeps_alleles;
+        Self {
+            is_inbred: !(rules.may_be_heterozygous || rules.collapses || keeps_alleles),
+            keeps_alleles,
+            ..Self::default()
+        }
     }
 
     /// Adds the chains of a read.
@@ -108,6 +115,7 @@ impl Survey {
     pub fn merge(self, other: Self) -> Self {
         Self {
             is_inbred: self.is_inbred || other.is_inbred,
+            keeps_alleles: self.keeps_alleles || other.keeps_alleles,
             contig_bases: self.contig_bases + other.contig_bases,
             read_bases: self.read_bases + other.read_bases,
             placed_bases: self.placed_bases + other.placed_bases,

@@ -71,6 +71,8 @@ pub struct Tiling {
     pub(super) arm: usize,
     /// One k-mer in so many is a tile.
     pub spacing: usize,
+    /// Whether a gap has the reads of only one haplotype.
+    pub(super) keeps_alleles: bool,
 }
 
 impl Tiling {
@@ -78,7 +80,7 @@ impl Tiling {
     pub fn new(k: usize, survey: &Survey) -> Self {
         let arm = (k.saturating_sub(SEED_BASES) / 2).clamp(1, LONGEST_ARM);
         let wanted = if survey.survival() < LEAST_ACCURATE_SURVIVAL { 0 } else { arm / SEEDS_PER_ARM };
-        Self { arm, spacing: wanted.clamp(TILE_SPACING / 2, TILE_SPACING) }
+        Self { arm, spacing: wanted.clamp(TILE_SPACING / 2, TILE_SPACING), keeps_alleles: survey.keeps_alleles }
     }
 
     /// The bases in a tile.

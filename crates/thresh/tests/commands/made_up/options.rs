@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{Sample, share_found};
+use super::{Sample, both_strands, kmers, share_found};
 use crate::common::Sandbox;
 
 #[test]
@@ -161,5 +161,31 @@ fn gaps_are_polished_well_at_the_smaller_k_that_kept_alleles_need() {
         let score = sandbox.run("score reads/genome.fa out/contigs.fa");
         let cuts = score.split_whitespace().find_map(|it| it.strip_prefix("cuts_per_mb=")).unwrap();
         assert!(cuts.parse::<f64>().unwrap() < 23.0, "{seed}: {score}");
+    }
+}
+
+#[test]
+fn the_short_reads_mend_a_wrong_base_of_the_only_long_read_of_a_kept_haplotype() {
+    for seed in 1..=2 {
+        let mut sample = Sample::new(seed);
+        // No pair spans the stretches that the haplotypes share.
+        let shared = [(); 12].map(|()| sample.random(2500));
+        let mut haplotype =
+            || String::from_iter(shared.iter().map(|it| sample.random(6000) + it)) + &sample.random(6000);
+        let haplotypes = [haplotype(), haplotype()];
+        haplotypes.iter().for_each(|it| sample.read(it, 30));
+        let mut reads = Vec::new();
+        for it in &haplotypes {
+            reads.extend((0..12).map(|gap| sample.mutated(&it[8500 * gap + 500..][..13_500], 700)));
+        }
+        sample.write_long_reads(&reads);
+        let run = sample.assemble_seed(seed, "--haplotypes keep --long-reads long.fa");
+        let (truth, contigs) = (both_strands(&haplotypes), sample.sequences("out/contigs.fa"));
+        let wrong = kmers(&contigs).difference(&kmers(&truth)).count();
+        assert!(
+            run["long_reads"]["joins"].as_u64() >= Some(20) && wrong < 300,
+            "{seed}: {wrong}, {}",
+            run["long_reads"]
+        );
     }
 }
