@@ -215,6 +215,7 @@ not in this repository, since the tests have taken their place.
 - [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
 - [A job of `--peers` with `--force` and a stream waited for a new client if it was killed just after its success](forced-stream-job-that-was-killed-after-publishing-waits.md)
 - [A forged result passed the check where all can write](forged-result-passes-where-all-can-write.md)
+- [A fork of three branches had no best one](fork-of-three-branches-has-no-best.md)
 - [A very fragmented assembly passed for reads](fragmented-assembly-passes-for-reads.md)
 - [A frozen task keeps a job with a stream from resuming](frozen-task-keeps-a-stream-job-from-resuming.md)
 - [With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted (open in part)](full-disk-and-old-disk-lose-acknowledged-reads.md)
@@ -434,6 +435,7 @@ not in this repository, since the tests have taken their place.
 - [One flipped bit in a record strands a job](one-flipped-bit-in-a-record-strands-a-job.md)
 - [One full disk failed a job that had a stream](one-full-disk-fails-a-job-with-a-stream.md)
 - [One full disk failed a new job with a stream if its host had two nodes](one-full-host-with-two-nodes-stops-a-stream-job.md)
+- [One HiFi read leaves its wrong bases in a gap (open)](one-hifi-read-leaves-its-wrong-bases-in-a-gap.md)
 - [A true majority could not go on](one-host-holds-the-whole-sample.md)
 - [A task that knew less than the others decided for them](one-host-without-the-reads-fails-a-resumed-job.md)
 - [One node's I/O error while publishing ended the whole job](one-hosts-stale-mount-fails-the-job.md)
@@ -609,6 +611,7 @@ not in this repository, since the tests have taken their place.
 - [`simulate` left the shards of an earlier genome among its reads](simulate-mixes-shards-of-two-genomes.md)
 - [`--single` was no part of the job](single-is-ignored-for-streams.md)
 - [The assembly and the report each judged `--genome-size` by themselves](size-that-fits-no-peak-still-changes-the-assembly.md)
+- [A `--genome-size` that is too small gives a wrong depth (open in part)](size-that-is-too-small-gives-a-wrong-depth.md)
 - [A slow controller made a task ignore `srun --mem`](slow-controller-hides-the-memory-of-a-step.md)
 - [A node with a slow disk of its own stayed, if its host had another node](slow-disk-of-one-node-hides-behind-its-host.md)
 - [A slow node was left out though the rest lacked a majority](slow-node-is-left-out-though-the-rest-lack-a-majority.md)

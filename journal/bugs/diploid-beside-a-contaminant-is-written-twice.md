@@ -17,4 +17,10 @@ The looser limits for tetraploids were suspected, but matter only for a contamin
 
 An independent tester of the answers, a model, found that a contaminant as large as the genome has a diploid of 0.5% written twice too. `4d8eec97` wrote it once. A suspect may have at most 0.6 of the genome's size.
 A limit of 1.2 mends that sample, and changes none of 76 tetraploids and contaminated diploids. But three inbred genomes with duplications of 100 kb between flanks of 25 kb then lose a third of their sequence and get 422 false joins, as they did from `4d8eec97`. Their unique flanks are as long, as deep and as many as that contaminant's unitigs.
-So the limit stays: writing twice loses nothing, and it warns. [The script](../../tests/known/genomes/diploid-beside-a-contaminant-is-written-twice.py) is expected to fail.
+
+**A second fix.** Flanks end side by side, where the duplication begins. The limit now applies only if one end in a hundred of the long unitigs has a partner, however long they are.
+`a_diploid_is_written_once_beside_a_contaminant_of_its_own_size` fails without that, and `the_long_flanks_of_duplications_are_not_taken_for_a_contaminant` guards the other side.
+
+**What that leaves.** It helps only if the contaminant has hardly any repeats. In 1.5 Mb of three real genomes of *Klebsiella*, 9% to 24% of the ends have a partner, and in thinly read duplicated genomes 6% to 58%.
+Counting only long partners, with a line at a tenth of the ends, mends all three diploids beside *Klebsiella*. But it merges 14 of 30 much duplicated genomes for 12, with 117 more false joins. The rule as it is merges 22 of 60, as before.
+So such a diploid is still written twice, which loses nothing, and it warns. [The script](../../tests/known/genomes/diploid-beside-a-contaminant-is-written-twice.py) is expected to fail.

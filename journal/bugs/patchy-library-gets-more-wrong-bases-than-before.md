@@ -64,4 +64,7 @@ An error of PCR in two overlapping mates and their duplicates has a count of 4, 
 | That, and no variant of a repeat is spared; it covers 0.2 points less | 2.2 |
 | Bridges of up to 128 k-mers, as `4f0f696` had | 2.9 |
 
-The first of those would need a round to know that it fills gaps in a mostly unique genome, and mends only a third of the difference. Two further samples have 1.7 and 1.7 cuts a Mb, for 3.0 and 1.4 with `4f0f696`. [The script](../../tests/known/genomes/even-pcr-library-gets-wrong-bases.py) is expected to fail.
+Four fresh samples of each kind give 2.0 cuts a Mb for 1.2 in the even library, and 90.1% covered for 90.8% in the patchy one, with 18 cuts for 28. Letting twice be enough only for a branch of up to six reads beside one of a single copy changes neither.
+Of the even library's 17 places with a cut, 15 lie within 420 bases of a contig's end, where extensions write the bases. Asking more reads of those would cover less, of which the patchy library has too little already.
+
+The first trial in the table would need a round to know that it fills gaps in a mostly unique genome, and mends only a third of the difference. Two further samples have 1.7 and 1.7 cuts a Mb, for 3.0 and 1.4 with `4f0f696`. [The script](../../tests/known/genomes/even-pcr-library-gets-wrong-bases.py) is expected to fail.

@@ -19,10 +19,12 @@ const BETWEEN_PEAKS: std::ops::Range<f64> = LEAST_RATIO_OF_PEAKS..1.65;
 const TWO_COPIES: std::ops::Range<f64> = 1.8..2.25;
 /// Similar copies seldom leave a unitig of so many k-mers uncut.
 const LEAST_LONG_KMERS: u64 = 4000;
-/// Two unitigs of so many k-mers that meet are no partners, but the flanks of a repeat in a simple genome.
+/// Two unitigs of so many k-mers that meet may be no partners, but the flanks of a repeat in a simple genome.
 const MOST_KMERS_OF_PARTNER: u64 = 20_000;
 /// Long unitigs are not a contaminant's if this share of their ends have a partner. Gaps in the coverage make the other ends.
 const LEAST_SHARE_WITH_PARTNERS: f64 = 0.3;
+/// They may be the flanks of duplications if this share do, however long they are. In thin reads nearly all ends are gaps.
+const LEAST_SHARE_OF_FLANKS: f64 = 0.01;
 /// The last k is chosen to leave the genome less than this depth, if the reads are long enough.
 const AMPLE_DEPTH: f64 = 16.0;
 /// Two copies that differ at a greater share of their bases are taken for subgenomes. A great k sees fewer of the differences that
@@ -37,12 +39,15 @@ const GREATEST_GIVEN_HETEROZYGOSITY: f64 = 0.03;
 const LEAST_MOLECULE_COPIES: f64 = 8.0;
 /// The size that follows from a depth, divided by the given size, must be in this range.
 const SIZE_TOLERANCE: std::ops::Range<f64> = 0.72..1.45;
+/// The graph's own depth is not moved off its peak unless it gives so many times the size. That allows for a size that is a quarter too
+/// small beside a contaminant.
+const LEAST_EXCESS: f64 = 1.6;
 
 /// The k-mers in the unitigs of a graph, by the mean count of their unitig in tenths. There is one histogram for the unitigs
 /// of fewer than k/2 k-mers, one for the other short ones, and one for the long ones. A fourth has the k-mers of each long
-/// one once for each end at which it [has a partner](Self::add_end).
+/// one once for each end at which it [has a partner](Self::add_end), but a fifth takes the very long ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct UnitigDepths([Spectrum; 4]);
+pub struct UnitigDepths([Spectrum; 5]);
 
 impl UnitigDepths {
     /// Adds a unitig of a graph of k-mers of length `k`.
@@ -55,9 +60,8 @@ impl UnitigDepths {
     /// *partner*, with about the same depth.
     pub fn add_end(&mut self, unitig: Coverage, branches: impl IntoIterator<Item = Coverage>) {
         let is_as_deep = |it: &Coverage| 2 * it.mean_tenths() > unitig.mean_tenths();
-        let is_long = (LEAST_LONG_KMERS..MOST_KMERS_OF_PARTNER).contains(&unitig.kmers);
-        if is_long && branches.into_iter().filter(is_as_deep).count() > 1 {
-            self.add_to(3, unitig);
+        if unitig.kmers >= LEAST_LONG_KMERS && branches.into_iter().filter(is_as_deep).count() > 1 {
+            self.add_to(3 + usize::from(unitig.kmers >= MOST_KMERS_OF_PARTNER), unitig);
         }
     }
 
@@ -121,11 +125,16 @@ impl UnitigDepths {
         let own = with_alleles_merged(&genome, k, genome.fullest(AMPLE_DEPTH)?);
         let is_thinner = |depth| LEAST_RATIO_OF_PEAKS * depth < own;
         let (peak, height) = long.peaks(|_| 1.0).into_iter().find(|it| is_thinner(it.0))?;
-        let has_partners = self.of(3..4).near(peak, |_| 1.0) >= LEAST_SHARE_WITH_PARTNERS * 2.0 * height;
+        let share_of_ends = |histogram| self.of(histogram).near(peak, |_| 1.0) / (2.0 * height);
+        let has_partners = share_of_ends(3..4) >= LEAST_SHARE_WITH_PARTNERS;
+        let may_be_flanks = share_of_ends(3..5) >= LEAST_SHARE_OF_FLANKS;
         let sum = |term: fn(f64) -> f64| long.sum(|it| if is_same_peak(it, peak) { term(it) } else { 0.0 });
         let (kmers, occurrences) = (sum(|_| 1.0), sum(|depth| depth));
-        (self.is_cut(Some(guessed)) && is_thinner(guessed) && !has_partners)
-            .then(|| Contaminant { kmers: kmers as u64, tenths: (10.0 * occurrences / kmers).round() as u64 })
+        (self.is_cut(Some(guessed)) && is_thinner(guessed) && !has_partners).then(|| Contaminant {
+            kmers: kmers as u64,
+            tenths: (10.0 * occurrences / kmers).round() as u64,
+            may_be_flanks,
+        })
     }
 
     fn own_depth(&self, k: usize, guessed: Option<f64>) -> Option<f64> {
@@ -169,10 +178,12 @@ impl UnitigDepths {
         // The copies that have the graph's own depth may be haplotypes after all, or several subgenomes may share it.
         // The size says how many haplotypes: that of one of three subgenomes must not merge two of them.
         let copies = (size_at(own) / size).round();
+        // A deep contaminant must not pass for what they share.
+        let genome = self.of(0..if self.is_cut(Some(own)) { 2 } else { 3 });
         let could_be_haplotypes = |&merged: &f64| {
             let may_be_hexaploid = merged > 2.0 && copies <= 3.0;
             let most = if may_be_hexaploid { GREATEST_GUESSED_HETEROZYGOSITY } else { GREATEST_GIVEN_HETEROZYGOSITY };
-            merged > 1.0 && could_share(&all, k, [own, merged * own], most)
+            merged > 1.0 && [&all, &genome].into_iter().all(|it| could_share(it, k, [own, merged * own], most))
         };
         let haplotypes = [copies, copies + 1.0].into_iter().filter(could_be_haplotypes).map(|copies| copies * own);
         let is_subgenome =
@@ -186,6 +197,7 @@ impl UnitigDepths {
         // A graph that has been built again has the depth that the size gave the first one as its guess.
         let guessed = guessed.filter(|&it| has_share(it, 0.05));
         nearest(&mut haplotypes.chain(subgenomes).chain([own]))
+            .or_else(|| (1.0..LEAST_EXCESS).contains(&(size_at(own) / size)).then_some(own))
             .or_else(|| nearest(&mut others.chain(between).chain(guessed)))
     }
 }

@@ -12,7 +12,7 @@ use crate::check::LEAST_RATIO_OF_PEAKS;
 use crate::depths::MOST_COPIES;
 use crate::{CENTRE_LENGTH, Guess, ReadFacts, Sampling};
 
-/// A contaminant has at most this share of the genome's size. More is rather the unique part of a much duplicated genome.
+/// With more than this share of the genome's size, what [may be flanks](Contaminant::may_be_flanks) is taken for those.
 const GREATEST_SHARE: f64 = 0.6;
 
 /// Long unitigs that seem to be of another genome.
@@ -22,6 +22,8 @@ pub struct Contaminant {
     pub kmers: u64,
     /// The mean count of those, in tenths.
     pub tenths: u64,
+    /// Whether some of them end side by side, as the unique parts of a much duplicated genome do.
+    pub may_be_flanks: bool,
 }
 
 impl Contaminant {
@@ -40,7 +42,8 @@ impl Contaminant {
         let guess = Guess::of(&rest)?;
         let depth = guess.depth(&rest, k);
         let is_deeper = (LEAST_RATIO_OF_PEAKS..MOST_COPIES).contains(&(depth / guessed));
-        (is_deeper && self.kmers as f64 <= GREATEST_SHARE * guess.size).then_some(depth)
+        let are_flanks = self.may_be_flanks && self.kmers as f64 > GREATEST_SHARE * guess.size;
+        (is_deeper && !are_flanks).then_some(depth)
     }
 }
 

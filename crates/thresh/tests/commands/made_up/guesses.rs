@@ -255,6 +255,49 @@ fn a_diploid_is_written_once_beside_a_contaminant_at_half_of_its_depth() {
 }
 
 #[test]
+fn a_diploid_is_written_once_beside_a_contaminant_of_its_own_size() {
+    for seed in 1..=3 {
+        let mut sample = Sample::new(seed);
+        let (genome, contaminant) = (sample.random(120_000), sample.random(120_000));
+        let other = sample.mutated(&genome, 200);
+        for molecule in [&genome, &other, &contaminant] {
+            sample.read(molecule, 30);
+        }
+        assert_near(&sample.assemble_seed(seed, ""), "contig_bases", genome.len() + contaminant.len(), 0.05);
+    }
+}
+
+#[test]
+fn a_size_that_is_a_quarter_too_small_merges_no_subgenomes_beside_a_deep_contaminant() {
+    for seed in 1..=3 {
+        let mut sample = Sample::new(seed);
+        let (ancestor, contaminant) = (sample.random(100_000), sample.random(40_000));
+        let subgenomes = [(); 3].map(|()| sample.mutated(&ancestor, 35));
+        subgenomes.iter().for_each(|it| sample.read(it, 30));
+        sample.read(&contaminant, 60);
+        let [right, small] = ["300k", "225k"].map(|size| {
+            sample.assemble_seed(seed, &format!("--genome-size {size}"))["pairing"]["single_copy_depth"].clone()
+        });
+        assert_eq!(right, small, "{seed}");
+    }
+}
+
+#[test]
+fn the_long_flanks_of_duplications_are_not_taken_for_a_contaminant() {
+    for (seed, coverage) in [(1, 20), (2, 30), (3, 45)] {
+        let mut sample = Sample::new(seed);
+        for _ in 0..2 {
+            let segment = sample.random(100_000);
+            for _ in 0..2 {
+                let chromosome = sample.random(25_000) + &sample.mutated(&segment, 400) + &sample.random(25_000);
+                sample.read(&chromosome, coverage);
+            }
+        }
+        assert_eq!(sample.assemble_seed(seed, "")["pairing"]["collapsed_alleles"], false, "{coverage}x");
+    }
+}
+
+#[test]
 fn the_variants_of_repeats_in_a_patchy_library_are_not_taken_for_alleles() {
     for seed in 1..=3 {
         let mut sample = Sample::new(seed);
