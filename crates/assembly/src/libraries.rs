@@ -111,7 +111,7 @@ impl Measured<'_> {
     fn median(&self) -> Option<u64> {
         match &self.in_contigs {
             Some(Ok(inserts)) => Some(inserts.median),
-            _ => self.inserts.as_ref().map(|inserts| inserts.quartiles()[1]),
+            _ => self.inserts.as_ref().map(|inserts| inserts.quartiles[1]),
         }
     }
 

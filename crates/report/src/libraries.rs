@@ -70,7 +70,7 @@ pub struct LibraryInserts {
 impl LibraryInserts {
     /// Takes the figures of short inserts.
     pub fn of(inserts: &Inserts) -> Self {
-        Self::new(inserts.quartiles(), false, inserts.inward_percent, inserts.sizes.rows())
+        Self::new(inserts.quartiles, false, inserts.inward_percent, inserts.sizes.rows())
     }
 
     /// Takes the figures of mate pairs.

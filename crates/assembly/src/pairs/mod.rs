@@ -138,7 +138,7 @@ fn join_and_measure(
     let [half_depth_substitutions, full_depth_substitutions] = substitutions;
     let pairing = Pairing {
         shortest_insert: *inserts.ranges[0].start() as u64,
-        median_insert: inserts.quartiles()[1],
+        median_insert: inserts.quartiles[1],
         longest_insert: inserts.longest as u64,
         insert_ranges: inserts.ranges.iter().map(|range| [*range.start() as u64, *range.end() as u64]).collect(),
         inward_percent: inserts.inward_percent,

@@ -165,8 +165,8 @@ impl InsertSample {
         CoarseSample(Self { sizes: sizes.collect(), by_room: self.by_room.clone() })
     }
 
-    /// The sizes as they would have been seen by as many reads with ample room.
-    fn untruncated(&self) -> Spectrum {
+    /// The sizes as they would have been seen by so many `times` as many reads with ample room.
+    fn untruncated(&self, times: u64) -> Spectrum {
         // From the longest size down, this follows the reads that have room for it and no longer insert.
         let (mut with_room, mut longer, mut weight, mut weighted) = (0, 0, 1_u128 << 48, Vec::new());
         for size in (1..=LONGEST_INSERT).rev() {
@@ -179,7 +179,8 @@ impl InsertSample {
             weighted.push((size as u64, u128::from(reads) * weight));
             (with_room, longer) = (with_room - reads, longer + reads);
         }
-        let (reads, all) = (u128::from(self.sizes.iter().sum::<u64>()), weighted.iter().map(|it| it.1).sum::<u128>());
+        let (reads, all) =
+            (u128::from(times * self.sizes.iter().sum::<u64>()), weighted.iter().map(|it| it.1).sum::<u128>());
         let mut sizes = Spectrum::default();
         weighted.into_iter().for_each(|(size, part)| sizes.add(size, ((part * reads + all / 2) / all.max(1)) as u64));
         sizes
@@ -192,7 +193,7 @@ impl InsertSample {
 
     /// Describes the inserts, or says why the reads cannot be used as pairs.
     pub fn inserts(&self) -> Result<Inserts, Unusable> {
-        let (all, sizes) = (self.with_room_for(0), self.untruncated());
+        let (all, sizes) = (self.with_room_for(0), self.untruncated(1));
         let ranges = modes::ranges(&sizes);
         let longest = *ranges.last().expect("there is a range").end();
         let Mates { reads, inward, elsewhere, .. } = self.with_room_for(longest as usize);
@@ -208,7 +209,10 @@ impl InsertSample {
         if inward_percent < LEAST_INWARD_PERCENT {
             return Err(Unusable::NotInward { inward_percent });
         }
-        Ok(Inserts { ranges, longest, inward_percent, found_percent, sizes })
+        // Where most sizes were seen once or never, rounding to whole reads would undo their weights.
+        let fine = Vec::from_iter(self.untruncated(1000).rows());
+        let quartiles = [250, 500, 750].map(|permille| modes::quantile(&fine, permille));
+        Ok(Inserts { ranges, longest, inward_percent, found_percent, sizes, quartiles })
     }
 }
 
@@ -247,6 +251,8 @@ pub struct Inserts {
     pub found_percent: u64,
     /// The number of sampled reads for each size of insert. Inserts shorter than k are not seen.
     pub sizes: Spectrum,
+    /// The lower quartile, the median and the upper quartile.
+    pub quartiles: [u64; 3],
 }
 
 impl Inserts {
@@ -254,12 +260,6 @@ impl Inserts {
     #[inline]
     pub fn allows(&self, insert: i32) -> bool {
         self.ranges.iter().any(|range| range.contains(&insert))
-    }
-
-    /// The lower quartile, the median and the upper quartile.
-    pub fn quartiles(&self) -> [u64; 3] {
-        let rows = Vec::from_iter(self.sizes.rows());
-        [250, 500, 750].map(|permille| modes::quantile(&rows, permille))
     }
 
     /// Whether so many mates lie elsewhere, or were not found, that it is worth looking for [distant](super::distant) pairs.
@@ -291,5 +291,27 @@ impl fmt::Display for Unusable {
                  are mates and not of a Hi-C library, and give mate pairs with --mate-pairs R1,R2"
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_median_of_a_few_hundred_reads_is_not_too_low_on_average() {
+        let median = |seed| {
+            let (mut rng, mut sample) = (fastrand::Rng::with_seed(seed), InsertSample::default());
+            for _ in 0..400 {
+                let room = Room { end: UnitigEnd::both(0)[0], to_end: rng.u16(..MOST_ROOM as u16) };
+                let insert = rng.usize(300..=800);
+                if insert <= room.longest_insert() {
+                    sample.add_insert(room, insert);
+                }
+            }
+            sample.inserts().unwrap().quartiles[1]
+        };
+        let mean = (0..100).map(median).sum::<u64>() / 100;
+        assert!((545..=555).contains(&mean), "{mean}");
     }
 }
