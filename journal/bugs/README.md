@@ -378,6 +378,7 @@ not in this repository, since the tests have taken their place.
 - [The errors of deep Nanopore reads passed for an assembly](matrix-takes-the-errors-of-deep-nanopore-reads-for-an-assembly.md)
 - [`matrix` trusted a damaged threshold](matrix-trusts-a-damaged-threshold-in-run-json.md)
 - [A space in a name made a matrix unreadable for kmersGWAS](matrix-with-a-space-in-a-name-is-unreadable-for-kmersgwas.md)
+- [The median insert of a genome in very few contigs is off (open in part)](median-insert-of-one-long-contig-is-off.md)
 - [At the least memory, a fault took nodes over `--memory`](memory-exceeded-after-a-fault.md)
 - [`--memory` was exceeded with large batches, and with very many small ones](memory-exceeded-with-large-batches.md)
 - [`--memory` was not kept while reading](memory-limit-is-not-kept-while-reading.md)
