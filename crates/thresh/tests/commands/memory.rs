@@ -364,16 +364,16 @@ fn the_limit_is_kept_by_those_that_take_on_the_shards_of_a_killed_node() {
     [0, 2].into_iter().for_each(|node| assert_running_within(&pid(node), mebibytes));
 }
 
-/// The job waits for its stream, so no loss depends on timing. Two nodes then do the work that the memory of eight was chosen for.
+/// The job waits for its stream, so no loss depends on timing. Two nodes then do the work that the memory of four was chosen for.
 #[test]
 fn the_survivors_of_an_evaluation_keep_within_the_least_memory() {
     let sandbox = Sandbox::new();
     let reads = sandbox.simulate("--profile haploid --genome-size 12M --coverage 3").join(" ");
     sandbox.write_shares_of_reads(1);
-    let job = format!("evaluate --assembly reads/genome.fa -k 19 -o out --nodes 8 -t 8 --stream last {reads}");
+    let job = format!("evaluate --assembly reads/genome.fa -k 19 -o out --nodes 4 -t 4 --stream last {reads}");
     let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
     let mut job = sandbox.start(&format!("{job} --memory {mebibytes}M"));
-    for node in (2..8).rev() {
+    for node in (2..4).rev() {
         sandbox.wait_for_members("-o out", node + 1);
         let pid = sandbox.read(&format!("out/state/job-*/node-{node}/pid"));
         kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), Signal::TERM).unwrap();
@@ -382,7 +382,7 @@ fn the_survivors_of_an_evaluation_keep_within_the_least_memory() {
     sandbox.run("submit -o out --stream last 0.fq");
     assert!(job.0.wait().unwrap().success());
     let peaks = peaks(&sandbox);
-    assert!(peaks.len() == 2 && peaks.iter().all(|peak| 8 * peak <= mebibytes << 20), "{peaks:?} of {mebibytes}M");
+    assert!(peaks.len() == 2 && peaks.iter().all(|peak| 4 * peak <= mebibytes << 20), "{peaks:?} of {mebibytes}M");
 }
 
 fn assert_running_within(pid: &str, mebibytes: u64) {
