@@ -346,7 +346,7 @@ not in this repository, since the tests have taken their place.
 - [Long reads of another variety give the contigs their structure (open in part)](long-reads-of-another-variety-give-their-structure.md)
 - [The look at the files of a pipe's writers closed public results, or hung](look-at-a-writers-files-closes-results-or-hangs.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
-- [A loop that `set -e` ends at `head` passed as a whole pipe](loop-that-set-e-ends-at-head-passes-as-whole.md)
+- [A loop that `set -e` ends at `head` passed as a whole pipe (open in part)](loop-that-set-e-ends-at-head-passes-as-whole.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)

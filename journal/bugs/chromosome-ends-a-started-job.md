@@ -7,7 +7,7 @@
 **Cause.** A record is never split, and the least memory allowed for batches of the usual size only.
 
 **Fix.** If a FASTA file is larger than a batch may be, its first 2 MiB are read at the start. If a record of a megabase begins there, the search goes on through 256 MiB of all such files, and to the end of that record.
-The fullest batch that it sees counts towards the least memory. Without `--threads`, fewer are then taken.
+The fullest batch that it sees counts towards the least memory. Fewer threads are taken if that makes room.
 
 | Option | Why, or why not |
 |---|---|
@@ -17,5 +17,7 @@ The fullest batch that it sees counts towards the least memory. Without `--threa
 | **Follow the batches of a bounded start** | It is exact for what it sees, and genomes mostly begin with long records |
 
 **Test.** `the_memory_that_is_named_for_chromosomes_will_do_though_the_longest_comes_last`.
+
+**Independent check.** At first a given `--threads` was kept. A tester, a model, had `-t 4 -m 900M` refused for 42 Mb, which a node with one thread had read before.
 
 **Cost.** That reading, in each command whose threads have less room than the file's size. [Records that it does not reach](started-job-with-a-pipe-stops-for-memory.md) still end the job.

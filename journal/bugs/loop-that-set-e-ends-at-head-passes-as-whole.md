@@ -1,4 +1,4 @@
-# A loop that `set -e` ends at `head` passed as a whole pipe
+# A loop that `set -e` ends at `head` passed as a whole pipe (open in part)
 
 **Found by.** The developer of the readers, a model, as the cost of [excusing the code 141](head-in-a-substitution-is-refused-under-pipefail.md).
 
@@ -13,12 +13,15 @@
 | Read the shell's state from its memory | That needs the right to trace it |
 | **Read the shell's script** | It is the only thing in which the two differ |
 
-**Fix.** [`shell.rs`](../../crates/reads/src/shell.rs) looks at the shell's arguments and its script's file. Under `set -e`, the code is excused only if each `<(...)` with a pipeline has nothing else.
-Outside of a substitution the script fails by that code anyway, so no working one is refused there. The message names the cause and `|| true`.
+**Fix.** [`shell.rs`](../../crates/reads/src/shell.rs) looks at the shell's arguments and its script's file. The code is a failure if a pipeline with `head` has more after it: `&&`, or under `set -e` a command or the end of a loop.
+The message names the cause and `|| true`.
 
 **Test.** `a_loop_that_set_e_ends_at_head_is_refused_and_one_pipeline_is_not`, and the unit tests of that file.
 
-**Cost.** A whole pipe is refused if `head` ends the last of several commands under `set -e`, or if another substitution of the script has several.
+**Independent check.** The first form refused under `set -e` unless each `<(...)` was one pipeline. A tester, a model, had it refuse six whole pipes, such as `<(for ...; done | head)` and a function, and got `&&` past it.
+So the script must now show the harm, and not its absence.
 
-**What is left.** The script is searched, and not parsed. A `set -e` that was typed, sourced or inherited is not seen, nor a loop in a function beside a sound substitution.
+**Cost.** A whole pipe with the code 141 is refused if another part of its script has such a loop.
+
+**What is left.** The script is searched, and not parsed. A `set -e` that was typed, sourced or inherited is not seen, nor `sed q` or `awk` in the place of `head`.
 Those are among [the writers that fail further up](pipe-whose-producer-is-terminated-first-is-assembled.md).

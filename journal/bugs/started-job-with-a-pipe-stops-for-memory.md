@@ -8,12 +8,14 @@ It loses no saved read, and goes on with more memory. By the guide, a record of 
 **Cause.** The lists of the batches are held in memory, and [the job ends](small-batches-of-a-pipe-exceed-memory.md) rather than let them exceed the limit. Nothing tells at the start how long a pipe will be.
 
 **Why it is open.** Those lists could spill, but the store, the bindings and the inventories all use them, and every acknowledgement rests on those. That change was not tried.
+Batches that grow with their number would only move the limit, since each thread holds one, and would change what a stream's saved batches mean.
 With the default `--batch-size`, the least memory of one node lists over 20 GB of text.
 
 **A giant record.** A batch holds whole reads, and each thread needs three bytes for each of its letters. In the least memory that refuses a record of over 10 Mb. Splitting it would need
 k, which saved reads do not know, since they serve any. [The chromosomes of a FASTA file](chromosome-ends-a-started-job.md) are now found at the start. One in a pipe, after short records, or late in a large file is not.
 
 **A long window in a pipe.** The decoder needs it in one piece of memory. Until it comes, the pipe is the very bytes of one that fits. To count 128 MiB for each pipe at the start would
-raise the least memory of one node from 107M to over 360M, and refuse jobs that succeed today. A window in a mapped file was not built: its pages count as resident too, and no checksum guards them.
+raise the least memory of one node from 107M to over 360M, and refuse jobs that succeed today. A window in a mapped file was tried in a small program of C, which let go of the pages after every block. For 418 MB of FASTQ from `zstd --long=27`, it still had 115M resident
+for 129M, since the matches of one block lie all over the window. It took 2.8 s for 1.3 s, and no checksum would guard those pages.
 
 **Test.** The scripts for [the record](../../tests/known/inputs/giant-record-ends-a-started-job.py), [the window](../../tests/known/inputs/long-window-in-a-pipe-ends-a-started-job.py) and [the batches](../../tests/known/histories/started-job-with-a-pipe-stops-for-memory.sh) are expected to fail.

@@ -17,4 +17,6 @@
 
 **Test.** `every_command_refuses_a_whole_copy_unless_that_is_allowed`, `mates_that_only_begin_alike_are_no_copies`.
 
+**Independent check.** A tester, a model, had a lane of one pair of only N or G refused as a copy. Reads that begin with fewer than three different bases are now left out of the sums.
+
 **Cost.** A command of `4d8eec97` that means a copy needs the option, as the changelog says. The refusal comes once the reads are saved. Each node reads one batch back for each lane of two pipes.

@@ -1,7 +1,7 @@
 //! Tells from the script of a shell whether a failed pipeline may have ended it early. Its exit code is the same either way.
 //!
-//! Under `set -e` the first failure ends a shell. It is known to have had no more to do only if it ran a `<(...)` of one pipeline.
-//! Nothing tells which of its script's substitutions a shell runs, so all that have a pipeline must be such.
+//! It has ended early if a pipeline with `head` is followed by `&&`, or under `set -e` by any command. Nothing tells which part of its
+//! script a shell has run. So that must be within a `<(...)`, or else what follows must be another such pipeline, or the end of a loop.
 
 use std::fs;
 use std::path::PathBuf;
@@ -44,12 +44,31 @@ impl Script {
 
 fn may_end_early(script: &str) -> bool {
     let lines = script.lines().map(str::trim).filter(|it| !it.starts_with('#'));
-    let script = Vec::from_iter(lines).join("\n").replace("\\\n", " ").replace("|\n", "| ");
-    let substitutions = script.match_indices("<(").map(|(at, mark)| substitution(&script[at + mark.len()..]));
-    let piped = Vec::from_iter(substitutions.filter(|it| it.contains('|')));
-    let has_several_commands = |it: &String| it.trim().trim_end_matches(';').contains([';', '\n']);
-    script.split([';', '\n', '(', '{', '&']).any(is_set_e)
-        && (piped.is_empty() || piped.iter().any(has_several_commands))
+    let script = Vec::from_iter(lines).join("\n").replace("\\\n", " ").replace("|\n", "| ").replace("&&\n", "&& ");
+    let (outer, substitutions) = parts_of(&script);
+    let has_set_e = script.split([';', '\n', '(', '{', '&']).any(is_set_e);
+    let has_more_after_head = |part: &String, is_more: fn(&str) -> bool| {
+        let part = part.replace("&&", ";&&");
+        let commands = Vec::from_iter(part.split([';', '\n']).map(str::trim).filter(|it| !it.is_empty()));
+        commands
+            .windows(2)
+            .any(|two| fails_by_head(two[0]) && (has_set_e || two[1].starts_with("&&")) && is_more(two[1]))
+    };
+    has_more_after_head(&outer, |next| first_word(next) == "done" || fails_by_head(next))
+        || substitutions
+            .iter()
+            .any(|it| has_more_after_head(it, |next| !["}", "fi", "else", "elif"].contains(&first_word(next))))
+}
+
+fn first_word(command: &str) -> &str {
+    command.split(|it: char| it.is_whitespace() || it == '|').find(|it| !it.is_empty()).unwrap_or_default()
+}
+
+/// Whether it is a pipeline with `head` whose failure counts, and whose output goes where the shell's does.
+fn fails_by_head(command: &str) -> bool {
+    command.split('|').skip(1).any(|it| first_word(it) == "head")
+        && !command.contains("||")
+        && !command.replace("2>", "").contains('>')
 }
 
 fn is_set_e(command: &str) -> bool {
@@ -59,20 +78,26 @@ fn is_set_e(command: &str) -> bool {
     words.next() == Some("set") && words.any(is_option)
 }
 
-/// The text before the parenthesis that closes it, without what is quoted.
-fn substitution(text: &str) -> String {
-    let (mut quote, mut depth, mut bare) = (None, 0, String::new());
-    for letter in text.chars() {
+/// The text of a script outside of any substitution, and that of each `<(...)`. What is quoted or in `$(...)` is left out.
+fn parts_of(script: &str) -> (String, Vec<String>) {
+    // Each parenthesis that is open has the letter before it, and the text before that.
+    let (mut open, mut text, mut substitutions) = (Vec::new(), String::new(), Vec::new());
+    let mut quote = None;
+    for letter in script.chars() {
         match (quote, letter) {
-            (Some(open), _) => quote = quote.filter(|_| letter != open),
+            (Some(mark), _) => quote = quote.filter(|_| letter != mark),
             (_, '\'' | '"') => quote = Some(letter),
-            (_, ')') if depth == 0 => break,
-            (_, '(') => depth += 1,
-            (_, ')') => depth -= 1,
-            _ => bare.push(letter),
+            (_, '(') => open.push((text.chars().last(), std::mem::take(&mut text))),
+            (_, ')') => match open.pop() {
+                Some((Some('<'), before)) => substitutions.push(std::mem::replace(&mut text, before)),
+                Some((Some('$'), before)) => text = before,
+                Some((_, before)) => text.insert_str(0, &before),
+                None => {}
+            },
+            _ => text.push(letter),
         }
     }
-    bare
+    (open.into_iter().map(|(_, before)| before).chain([text]).collect(), substitutions)
 }
 
 #[cfg(test)]
@@ -80,37 +105,42 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_set_e_with_more_to_do_ends_early() {
+    fn only_a_shell_with_more_to_do_after_head_ends_early() {
         for start in ["set -euo pipefail;", "set -o pipefail -o errexit\n", "set -x; set -e\n"] {
             for rest in [
                 "for f in a b; do z $f | head; done | t",
-                "t <(z a | head; z b | head)",
-                "t <(z | head) <(a | head\nb)",
-                "t <(function)",
+                "t <(z a | head; z b)",
+                "t <(z | head) <(a 2> log | head | gzip\nb)",
+                "t <( (a | head); (b | head) )",
+                "first() { for f in a b; do z $f | head -n 8; done; }; t <(first)",
+                "z a | head\nz b | head",
             ] {
                 assert!(may_end_early(&format!("{start}{rest}")), "{start}{rest}");
                 assert!(!may_end_early(&format!("set -uo pipefail\n# set -e\n{rest}")), "{rest}");
             }
             for rest in [
-                "t -1 <(z a | head) -2 <(z b | head;) --list <(a; b); echo",
-                "for s in a b; do t <(z $(ls $s) | sed '9q;'); done",
-                "t <(\n  z a \\\n  | cut |\n  head\n)\n# <(a | b; c)",
+                "t -1 <(z a | head) -2 <(z b | head;) --list <(a | sort; b); echo",
+                "for s in a b; do t <(z $(ls $s) | head | sed 'a;b'); done",
+                "t <(\n  z a \\\n  | cut |\n  head\n)\n# <(a | head; c)",
+                "t <(for f in a b; do z $f; done | head) <( (a; b) | head) <(cd d && f=$(ls | head -1); z $f | head)",
+                "first() { z $1 | head; }; t <(first a) <({ z | head; })",
+                "(z | head) > p & t p; ls | head; echo",
+                "t <(for f in a b; do (z $f | head || true); done; z | head)",
             ] {
                 assert!(!may_end_early(&format!("{start}{rest}")), "{start}{rest}");
             }
         }
+        assert!(may_end_early("t <(z a | head &&\n z b)"));
     }
 
     #[test]
     fn no_other_text_changes_the_verdict() {
-        let pieces = ["<(", ")", "(", "'", "\"", ";", "\n", "\\", "|", "#", " ", "é", "set ", "-u "];
+        let pieces = ["<(", ")", "(", "'", "\"", ";", "\n", "\\", "|", "#", " ", "é", "$(", "&&", "done"];
         for seed in 0..5000 {
             let mut rng = fastrand::Rng::with_seed(seed);
             let script = String::from_iter((0..rng.usize(..30)).map(|_| pieces[rng.usize(..pieces.len())]));
-            let parts = script.replace("set ", "");
-            assert!(!may_end_early(&parts), "{parts}");
-            assert!(may_end_early(&format!("set -e\n{}", script.replace("(", ""))), "{script}");
-            assert!(may_end_early(&format!("set -e\nt <(a | b; c)\n{script}")), "{script}");
+            assert!(!may_end_early(&format!("set -e\n{script}")), "{script}");
+            assert!(may_end_early(&format!("set -e\nt <(a | head; c)\n{script}")), "{script}");
         }
     }
 }

@@ -18,7 +18,7 @@ impl ReadSums {
     /// batch, and the first not on their pairing.
     pub fn of_bases(batch: &Batch) -> Self {
         let mut halves = [0_u64; 2];
-        for (index, read) in batch.packed_reads().enumerate() {
+        for (index, read) in batch.packed_reads().enumerate().filter(|(_, read)| is_telling(read)) {
             halves[index % 2] = halves[index % 2].wrapping_add(digest_of(read));
         }
         let [first, second] = if batch.is_paired() { halves } else { [0; 2] };
@@ -41,7 +41,13 @@ impl ReadSums {
     }
 }
 
-/// A digest of a read's bases. That of a read without any is 0.
+/// Whether a read has three different bases among its first 32. Clusters that have failed give the same N or G in any lane and for both mates.
+fn is_telling(read: &PackedRead) -> bool {
+    let word = read.first_word();
+    (0..32).fold(0_u8, |bases, at| bases | 1 << (word >> (2 * at) & 3)).count_ones() >= 3
+}
+
+/// A digest of a read's bases.
 pub fn digest_of(read: PackedRead) -> u64 {
     let words = (0..read.len()).step_by(32).map(|at| read.word(at));
     words.fold(read.len() as u64, |digest, word| xxh3_64_with_seed(&word.to_le_bytes(), digest))

@@ -113,11 +113,13 @@ impl Resources {
             let workload = config.workload(bases);
             let minimum = workload.minimum_to_evaluate(letters).max(workload.minimum_with_windows(windows));
             let batch_bases = *batch_bases.get_or_insert_with(|| bases_with_longest_record(config));
+            // Each thread needs room for a chromosome, and a slower job is better than none.
+            let may_drop_threads = !self.are_threads_given || config.memory >= minimum;
             let minimum = minimum.max(workload.minimum_for_batch(batch_bases));
             if config.memory >= minimum {
                 return Ok(());
             }
-            let can_spare_thread = !self.are_threads_given && config.threads > 1;
+            let can_spare_thread = may_drop_threads && config.threads > 1;
             ensure!(
                 can_spare_thread || share < minimum,
                 "each process needs {} KiB of addresses for this input, and may not have them; raise `ulimit -v` and \

@@ -181,8 +181,10 @@ fn the_memory_that_is_named_for_chromosomes_will_do_though_the_longest_comes_las
     let job = "count -k 31 -o out --nodes 1 -t 1 genome.fa --memory";
     let mebibytes = needed(&sandbox.fail(&format!("{job} 8M")));
     assert_eq!(needed(&sandbox.fail(&format!("{job} 100M"))), mebibytes);
-    sandbox.run(&format!("{job} {mebibytes}M"));
-    assert!(peaks(&sandbox)[0] <= mebibytes << 20, "{:?} of {mebibytes}M", peaks(&sandbox));
+    for job in [job, &job.replace("-t 1", "-t 2 --force")] {
+        sandbox.run(&format!("{job} {mebibytes}M"));
+        assert!(peaks(&sandbox)[0] <= mebibytes << 20, "{:?} of {mebibytes}M", peaks(&sandbox));
+    }
 }
 
 #[test]

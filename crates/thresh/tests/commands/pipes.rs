@@ -83,7 +83,9 @@ fn a_loop_that_set_e_ends_at_head_is_refused_and_one_pipeline_is_not() {
         ("-eo", format!("{first}\n{first}"), None),
         ("-eo", format!("for lane in 1 2; do ({first} || true); done"), Some(4000)),
         ("-o", format!("for lane in 1 2; do {first}; done"), Some(4000)),
+        ("-o", format!("{first} && {first}"), None),
         ("-eo", first.to_owned(), Some(2000)),
+        ("-eo", "for lane in 1 2; do cat reads.fq; done | head -n 8000".to_owned(), Some(2000)),
     ];
     for (number, (flags, writer, reads)) in cases.into_iter().enumerate() {
         let script = format!("set {flags} pipefail\n\"$THRESH\" {COUNT} -o \"$OUT\" <({writer})\nexit");

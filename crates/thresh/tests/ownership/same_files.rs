@@ -371,6 +371,10 @@ fn mates_that_only_begin_alike_are_no_copies() {
     (1..=2).for_each(|mate| sandbox.write(&format!("{mate}.fq"), dark.clone() + &reads(mate)));
     sandbox.run(&format!("assemble {EXACT} -o pairs -1 1.fq -2 2.fq"));
     sandbox.run(&format!("assemble {EXACT} -o single --single 1.fq 2.fq"));
+    for letter in ["G", "N"] {
+        (1..=2).for_each(|mate| sandbox.write(&format!("dark{mate}.fq"), dark.replace('G', letter)));
+        sandbox.run(&format!("assemble {EXACT} -o {letter} -1 1.fq -2 2.fq -1 dark1.fq -2 dark2.fq"));
+    }
 }
 
 #[test]
