@@ -57,7 +57,7 @@ pub use lists::ListFile;
 pub use lock::{Access, Lock};
 pub use mount::Mount;
 pub use name::unique_number;
-pub use privacy::{Audience, heed_earlier_result};
+pub use privacy::Audience;
 pub use private::DRAFT_PREFIX;
 pub use receipt::{Entry, anybodys_request, is_as_written};
 pub use secret::{create_secret, read_secret};

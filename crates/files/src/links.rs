@@ -19,7 +19,7 @@ use rustix::process::geteuid;
 
 use crate::first_names;
 use crate::folder::{Folder, OTHERS_WRITE, ROOT, inode_of};
-use crate::privacy::{Audience, may_be_renamed_unread};
+use crate::privacy::{Audience, audience_of_result, may_be_renamed_unread};
 use crate::rights::{self, Right};
 
 /// The most symbolic links that are followed for one path. Linux has the same limit.
@@ -210,7 +210,8 @@ fn walk_and_look(
             audience = Audience::User;
         }
         if names.is_empty() {
-            return Ok((place, reached, audience));
+            let of_result = audience_of_result(&found, &place.locate(&place.name));
+            return Ok((place, reached, audience.min(of_result.unwrap_or_default())));
         }
         let folder = first_names::folder_for(&place.path(), reached)?;
         place = Place { above: place.path(), parent: Some(folder.into()), name: OsString::new(), ..place };

@@ -16,6 +16,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{Inode, OTHERS_WRITE, READABLE, ROOT, inode_of};
+use crate::results::{ALTERNATES, CONTIGS, GRAPH, KMER_RECORDS, MATRIX, RECEIPT, SCAFFOLDS};
 use crate::rights::{Right, group_has, is_unmapped_user, open_name};
 
 const STICKY: u32 = 0o1000;
@@ -72,19 +73,18 @@ impl Audience {
     }
 }
 
-/// Hands on the closing of an earlier result, which this process makes another of. It shows in a mode that the umask does not explain.
-pub fn heed_earlier_result(file: &File, path: &Path) -> io::Result<()> {
+/// Who may see what is made of a file, if that is an earlier result which was closed. That shows in a mode that the umask does not explain.
+pub(crate) fn audience_of_result(found: &Metadata, path: &Path) -> Option<Audience> {
     static USUAL_MODE: LazyLock<u32> = LazyLock::new(|| {
         let status = crate::read_text("/proc/self/status").unwrap_or_default();
         let umask = status.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("Umask:")?.trim(), 8).ok());
         READABLE & !umask.unwrap_or(0)
     });
-    let found = file.metadata()?;
-    let admitted = Audience::with(Right::Read, &found);
-    if found.uid() == geteuid().as_raw() && *USUAL_MODE & !(admitted as u32) != 0 {
-        admitted.impose(&found, path);
-    }
-    Ok(())
+    let (name, admitted) = (path.file_name()?.to_str()?, Audience::with(Right::Read, found));
+    let is_closed = [CONTIGS, ALTERNATES, SCAFFOLDS, GRAPH, KMER_RECORDS, MATRIX].contains(&name)
+        && found.uid() == geteuid().as_raw()
+        && *USUAL_MODE & !(admitted as u32) != 0;
+    (is_closed && path.with_file_name(RECEIPT).exists()).then_some(admitted)
 }
 
 /// Takes that back for a file that only names the inputs.

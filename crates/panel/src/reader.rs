@@ -135,8 +135,7 @@ impl Saved {
 }
 
 pub(crate) fn open(path: &Path) -> io::Result<File> {
-    let heed = |file| thresh_files::heed_earlier_result(&file, path).map(|()| file);
-    thresh_files::open_to_read(path).and_then(heed).map_err(|error| unreadable(path, error))
+    thresh_files::open_to_read(path).map_err(|error| unreadable(path, error))
 }
 
 pub(crate) fn unreadable(path: &Path, error: io::Error) -> io::Error {

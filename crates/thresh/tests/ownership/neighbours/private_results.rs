@@ -138,6 +138,22 @@ fn a_matrix_is_as_closed_as_the_tables_of_such_reads() {
 }
 
 #[test]
+fn so_is_what_is_made_of_their_contigs_but_not_what_replaces_those() {
+    for (mode, rights) in [(PROJECT, 0), (STICKY, 0o044)] {
+        beside_a_neighbour(mode, |sandbox| {
+            write(sandbox, "out/private.fq", &sandbox.read("0.fq"), USER, 0o600);
+            sandbox.run(&format!("{ASSEMBLE} -o out/a out/private.fq"));
+            sandbox.run("count -t 1 --min-count 1 -o out/table out/a/contigs.fa");
+            sandbox.run("evaluate -t 1 --min-count 1 -o out/verdict 0.fq --assembly out/a/contigs.fa");
+            assert_eq!(["out/table", "out/verdict"].map(|it| rights_of_others(sandbox, it)), [rights; 2]);
+            sandbox.run(&format!("{ASSEMBLE} --force -o out/a 0.fq"));
+            sandbox.run("count -t 1 --force -o out/table 0.fq");
+            assert_eq!(["out/a", "out/table"].map(|it| rights_of_others(sandbox, it)), [0o044; 2]);
+        });
+    }
+}
+
+#[test]
 fn they_stay_private_once_the_reads_are_gone_again() {
     beside_a_neighbour(PROJECT, |sandbox| {
         write(sandbox, "out/input.fq", &sandbox.read("0.fq"), USER, 0o600);
