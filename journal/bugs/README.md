@@ -112,6 +112,7 @@ not in this repository, since the tests have taken their place.
 - [CRAM without MD5 takes a wrong reference](cram-without-md5-takes-a-wrong-reference-in-silence.md)
 - [CRAM with `lossy_names` and numbered reads is refused](cram-without-names-is-refused.md)
 - [One crash loses acknowledged reads where the site wipes scratch space](crash-of-the-scripts-host-loses-acknowledged-reads.md)
+- [A step that left two folders of a single host unread was not refused](crowded-host-is-not-refused-if-the-job-once-had-another.md)
 - [CRAM without a container, and cut pzstd and xz, pass as whole](cut-cram-pzstd-and-xz-pass-as-whole.md)
 - [A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
 - [A node publishes into the next sample's OUT](cut-off-node-publishes-the-last-sample-into-the-next-out.md)

@@ -334,6 +334,15 @@ fn srun_begins_no_new_job_beside_a_local_one_with_its_name_and_a_stream() {
 }
 
 #[test]
+fn a_job_that_has_shrunk_to_one_host_does_not_go_on_with_two_of_its_folders_unread() {
+    let sandbox = sandbox();
+    drop(start_streams(&sandbox, 0, &[5, 6, 6]));
+    interrupt(&sandbox, 1, &[6, 6, 6], "0.fq");
+    assert_refused(&sandbox, 2, &[2, 3, 6], "", "no task is left to read");
+    assert_resumes(&sandbox, 3, &[2, 6, 6]);
+}
+
+#[test]
 fn a_job_whose_tasks_are_spread_otherwise_is_refused_unless_only_one_host_has_too_few() {
     let sandbox = sandbox();
     interrupt(&sandbox, 0, &[1, 1, 2, 2], "0.fq");
