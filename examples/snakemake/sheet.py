@@ -16,8 +16,8 @@ from charset_normalizer import CharsetMatch, from_bytes
 from files import may_name
 
 COLUMNS = ("sample", "fastq_1", "fastq_2", "long_reads")
-# Reads under such a heading, or under none, were meant to be read. R and pandas make up a heading for a column that has none.
-LIKE_READS = r"|x\.?\d*|\.+\d+|unnamed.*|(fastq|fq|r|reads?)[_.\d]*|long.*|hifi.*|ont|nanopore.*|pacbio.*"
+# Under a heading with one of these words, a file of reads is only mentioned.
+NOTES = r"note|comment|remark|raw|orig|source|old|prev|align|map"
 # A name becomes that of a folder, of a column of the matrix, and the start of those of the contigs.
 NAME = r"[A-Za-z0-9][A-Za-z0-9._-]*"
 MOST_BYTES = 50_000_000
@@ -166,7 +166,7 @@ def _lane(where: str, header: Row, row: Row) -> list[str] | None:
     if any(row.cells[len(header.cells) :]):
         raise SheetError(f"{where}: there are more cells than the header has")
     for heading, cell in zip(header.headings(), row.cells, strict=False):
-        if re.fullmatch(LIKE_READS, heading) and heading not in COLUMNS and _is_path(cell):
+        if heading not in COLUMNS and _is_meant_to_be_read(cell, heading, files):
             raise SheetError(
                 f"{where}: {cell} would not be read; give each lane a row, with its files under {', '.join(COLUMNS[1:])}. "
                 "If it is only a note, call its column `note`"
@@ -174,6 +174,13 @@ def _lane(where: str, header: Row, row: Row) -> list[str] | None:
     if any("\n" in cell for cell in (name, *files)):
         raise SheetError(f"{where}: a name has several lines; look for a quote that is not closed")
     return [name, *("" if file == EMPTY else os.path.expanduser(file) for file in files)]
+
+
+def _is_meant_to_be_read(cell: str, heading: str, files: list[str]) -> bool:
+    """Whether a cell of a further column names other reads than the row's files. Under a heading, FASTA is rather an assembly."""
+    real, *others = (os.path.realpath(os.path.expanduser(it)) for it in (cell, *files))
+    has_reads = re.search(r"(?i)\.(f(ast)?q|bam|cram)(\.(gz|bz2|xz|zst))?$", cell) and os.path.isfile(real)
+    return real not in others and bool(has_reads and not re.search(NOTES, heading) if heading else _is_path(cell))
 
 
 def _is_path(cell: str) -> bool:

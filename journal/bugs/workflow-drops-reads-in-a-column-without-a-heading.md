@@ -6,8 +6,9 @@
 
 **Cause.** Only cells beyond the header's last were refused.
 
-**Fix.** A file of reads is refused under no heading, or under one that is like those of reads.
+**Fix.** A file is refused under no heading. Under any other, a FASTQ, BAM or CRAM file that exists is refused, unless the heading has a word such as `note`, `raw` or `original`.
+The first fix listed the headings that are like those of reads. A tester, a model, showed that it missed `ont_reads`, and refused `hifi_assembly`.
 
-**Test.** Three cases of `test_mistakes_are_named`.
+**Test.** `test_reads_in_a_further_column_are_refused_unless_that_is_of_notes`, and a case of `test_mistakes_are_named`.
 
-**Cost.** Such a column needs another heading if it is only a note. Files under any other heading are still notes, since sheets often name the raw reads or their addresses.
+**Cost.** Such a column needs another heading if it is only a note. Reads in FASTA under an unknown heading are still taken for a note.

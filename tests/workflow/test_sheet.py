@@ -110,6 +110,14 @@ class Sheets(unittest.TestCase):
     def test_what_r_writes_for_an_empty_cell_is_no_file(self):
         self.assertEqual(read("sample,fastq_1,fastq_2,long_reads\nNA,a.bam,NA,NA\n"), {"NA": Sample(singles=["a.bam"])})
 
+    def test_reads_in_a_further_column_are_refused_unless_that_is_of_notes(self):
+        with tempfile.NamedTemporaryFile(suffix=".fq.gz") as reads, tempfile.NamedTemporaryFile(suffix=".fa") as contigs:
+            for heading in ("fastq_3", "HiFi", "ont_reads", "unpaired", "V4"):
+                with self.assertRaisesRegex(SheetError, "would not be read"):
+                    read(f"sample,fastq_1,fastq_2,{heading}\na,1,2,{reads.name}\n")
+            for heading, cell in [("raw_reads", reads.name), ("hifi_assembly", contigs.name), ("fastq_ftp", "host/a.fq.gz")]:
+                self.assertEqual(read(f"sample,fastq_1,fastq_2,{heading}\na,1,2,{cell}\n"), read(HEADER + "a,1,2\n"))
+
     def test_mistakes_are_named(self):
         for content, words in [
             ("", "no header"),
@@ -125,8 +133,6 @@ class Sheets(unittest.TestCase):
             (HEADER + 'a,"1,3",2\n', "has a comma"),
             (HEADER + "a,1,2,3\n", "more cells"),
             ("sample,fastq_1,fastq_2,,\na,1,2,3.fq,4.fq\n", "3.fq would not be read"),
-            ("sample,fastq_1,fastq_2,fastq_3,fastq_4\na,1,2,3.fq,4.fq\n", "3.fq would not be read"),
-            ("sample,fastq_1,fastq_2,HiFi\na,1,2,3.bam\n", "3.bam would not be read"),
             (HEADER + 'a,1,"2\nb,3,4\n', "not closed"),
             (HEADER + "#N/A,1,2\n", "line 2: '#N/A' cannot name"),
             ("a,1,2\n" + HEADER + "b,3,4\n", "line 1: .* a title or a sample"),
