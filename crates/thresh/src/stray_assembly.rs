@@ -23,6 +23,8 @@ const LETTERS_PER_LONGEST: usize = 5;
 const LETTERS_PER_LONG: u64 = 12;
 /// About so many lengths, evenly apart, show whether a file is sorted.
 const COMPARED_LENGTHS: usize = 16;
+/// Files count together only if they have so many times the assembly. A few versions of another have less.
+const LEAST_DEPTH_OF_A_RUN: u64 = 8;
 /// Nothing says how many reads a pipe has. It counts as so many times the assembly.
 const DEPTH_OF_A_PIPE: u64 = 100;
 
@@ -65,7 +67,8 @@ pub fn ensure_none(job: &Job) -> Result<()> {
             let of_its_run = following
                 .iter()
                 .filter(|it| it.0 == path || common_start(path, it.0) > common_start(path, &pattern[0]));
-            suffice(of_its_run.map(|it| it.1.letters).sum())
+            let run: u64 = of_its_run.map(|it| it.1.letters).sum();
+            suffice(if run > LEAST_DEPTH_OF_A_RUN * assembly { run } else { file.letters })
         };
         ensure!(
             has_reads,
@@ -100,9 +103,10 @@ impl File {
         Some(Self { letters, lengths })
     }
 
-    /// Whether it has long sequences, or is sorted and may have them further on.
+    /// Whether it has long sequences, or begins with its shortest and may have them further on.
     fn has_long(&self) -> bool {
-        self.lengths.iter().any(|&length| length > LONGEST_MERGED_PAIR) || self.is_sorted()
+        let ascends = self.is_sorted() && self.lengths.first() < self.lengths.get(self.lengths.len() / 2);
+        ascends || self.lengths.iter().any(|&length| length > LONGEST_MERGED_PAIR)
     }
 
     /// Whether it is sorted by length, either way, as many assemblers leave their contigs. Polishing may have swapped neighbours.

@@ -381,6 +381,7 @@ fn an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_
     write("polished.fa", Vec::from_iter((0..80).map(|it| 8000 - 5 * it + it % 2 * 7)));
     write("ascending.fa", Vec::from_iter((0..40).map(|it| 11_000 + 200 * it)));
     write("crumbs.fa", Vec::from_iter(200..600));
+    write("merged.fa", Vec::from_iter((200..300).rev()));
     write("nanopore.fa", Vec::from_iter((1..170).map(|it| it * it)));
     write("scaffolds.fa", Vec::from_iter((1..100).map(|it| it * it + 1)));
     write("ultra.fa", [vec![900_000], Vec::from_iter((1..120).map(|it| it * it))].concat());
@@ -400,7 +401,7 @@ fn an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_
         let complaint = sandbox.fail(&format!("evaluate -t 2 -o out --assembly {files}"));
         assert!(complaint.contains(&format!("{stray} seems to be another assembly")), "{complaint}");
     }
-    for files in ["hifi.fa last.fa", "nanopore.fa", "ultra.fa", "short.fa"] {
+    for files in ["hifi.fa last.fa", "nanopore.fa", "ultra.fa", "short.fa", "merged.fa"] {
         sandbox.run(&format!("evaluate -t 2 --force -o out --assembly alternate.fa {files} {pairs}"));
     }
 }
@@ -428,7 +429,11 @@ fn nanopore_reads_may_follow_the_assembly_in_many_files_or_beside_a_pipe() {
         "{}",
         sandbox.logs()
     );
-    for files in [format!("{assemblies} short.fa"), format!("hap0.fa hap1.fa {runs}")] {
+    for files in [
+        format!("{assemblies} short.fa"),
+        format!("hap0.fa hap1.fa {runs}"),
+        "genome.fa hap1.fa hap2.fa hap3.fa".into(),
+    ] {
         let complaint = sandbox.fail(&format!("evaluate -t 2 -o out --assembly {files}"));
         assert!(complaint.contains("hap1.fa seems to be another assembly"), "{complaint}");
     }
