@@ -48,7 +48,7 @@ impl Depths {
     pub fn show_an_assembly(&self) -> bool {
         let is_likely = self.have_a_ploidy() || self.unique() == Unique::Genes;
         is_likely && (1..=GREATEST_PLOIDY).any(|depth| self.fall_after(1..=depth))
-            || POLYPLOID.into_iter().any(|depth| self.have_a_spike_at(depth))
+            || self.have_a_polyploids_spike()
             || self.have_genes_among_repeats()
     }
 
@@ -63,11 +63,17 @@ impl Depths {
         !POLYPLOID.into_iter().any(is_like_ploidy) && (lack_genes || are_noisy || self.unique() == Unique::Contaminants)
     }
 
-    /// Whether one ploidy stands far above the depths around it.
-    pub fn have_a_spike(&self) -> bool {
-        (1..=GREATEST_PLOIDY).any(|depth| self.have_a_spike_at(depth))
+    /// No reads give that.
+    pub fn have_a_polyploids_spike(&self) -> bool {
+        POLYPLOID.into_iter().any(|depth| self.have_a_spike_at(depth))
     }
 
+    /// Genes give that, but so do the worst of deep reads, and a thin contaminant.
+    pub fn have_a_unique_spike(&self) -> bool {
+        (1..=UNIQUE_DEPTH).any(|depth| self.have_a_spike_at(depth))
+    }
+
+    /// Whether this depth stands far above those around it.
     fn have_a_spike_at(&self, depth: u64) -> bool {
         let own = self.at(depth..=depth);
         self.are_some(own / 2) && own > self.at(1..=depth - 1).max(4 * self.at(depth + 1..=depth + 2))
@@ -80,8 +86,11 @@ impl Depths {
 
     /// Whether most are shallow but for repeats, and those that overlap others have few singletons.
     pub fn are_thin_and_accurate(&self) -> bool {
-        let are_thin = 3 * self.at(1..=GREATEST_PLOIDY) > 2 * self.0.len() || self.have_genes_among_repeats();
-        are_thin && self.percent_of_singletons() <= 25
+        // The worst of deep reads are unique and have deep ends too, but are few, and overlap none that would show their errors.
+        let unique = self.at(1..=UNIQUE_DEPTH);
+        let are_no_outliers = 4 * unique > self.0.len() || 8 * self.at(THINLY_READ) > unique;
+        let are_mostly_shallow = 3 * self.at(1..=GREATEST_PLOIDY) > 2 * self.0.len();
+        (are_mostly_shallow || are_no_outliers && self.have_genes_among_repeats()) && self.percent_of_singletons() <= 25
     }
 
     /// Whether those that overlap a few others have mostly singletons.

@@ -71,11 +71,12 @@ impl Singletons {
         let are_true = depths.are_likelier_of_an_assembly();
         Ok(if format == Format::WithQualities || survey.fading_bases > 0 {
             let may_be_true = !do_fade && summary.bases > LEAST_LONG_READ * summary.reads;
-            let are_few_or_contigs = are_true && (depths.have_a_spike() || depths.are_thin_and_accurate());
+            let are_few_or_contigs = are_true && (depths.have_a_polyploids_spike() || depths.are_thin_and_accurate());
             if may_be_true && (depths.are_mostly_equal() || are_few_or_contigs) {
                 Self::TRUE
             } else {
-                let are_in_doubt = may_be_true && !depths.are_noisy() || are_long && depths.show_an_assembly();
+                let are_unlike_errors = !depths.are_noisy() || depths.have_a_unique_spike();
+                let are_in_doubt = may_be_true && are_unlike_errors || are_long && depths.show_an_assembly();
                 Self { are_true: false, is_sure: !(are_true && are_in_doubt) }
             }
         } else if is_short {

@@ -231,6 +231,19 @@ fn a_repetitive_assembly_with_qualities_does_not_pass_for_reads() {
 }
 
 #[test]
+fn the_worst_of_deep_noisy_reads_do_not_pass_for_genes() {
+    let rng = &mut Rng::with_seed(26);
+    let genome = random_letters(rng, 100_000);
+    let foreign = random_letters(rng, 200_000);
+    let [good, poor, worst] =
+        [(20, 50), (2, 9), (2, 5)].map(|(depth, one_in)| reads(rng, &genome, 5000, depth, one_in));
+    let deep = good.clone() + &reads(rng, &genome, 5000, 20, 50) + &reads(rng, &genome, 5000, 4, 5);
+    for fasta in [good + &poor + &worst + &contigs(&foreign, || 5000), deep] {
+        assert_ne!(keeps_all("input.fq", &as_fastq(&fasta)), Some(true));
+    }
+}
+
+#[test]
 fn reads_with_qualities_are_never_in_doubt() {
     let rng = &mut Rng::with_seed(15);
     let [genome, foreign] = [100_000, 300_000].map(|bases| random_letters(rng, bases));
