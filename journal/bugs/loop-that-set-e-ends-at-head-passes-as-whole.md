@@ -25,3 +25,4 @@ So the script must now show the harm, and not its absence.
 
 **What is left.** The script is searched, and not parsed. A `set -e` that was typed, sourced or inherited is not seen, nor `sed q` or `awk` in the place of `head`.
 Those are among [the writers that fail further up](pipe-whose-producer-is-terminated-first-is-assembled.md).
+[The script](../../tests/known/inputs/sourced-set-e-ends-a-pipe-at-head.py) is expected to fail.
