@@ -7,8 +7,9 @@
 **Cause.** A request that waited for room was not read, but its socket had read 64 KiB ahead. And requests of up to 32 KiB needed no room, as the first six pieces of every lookup are.
 By arithmetic that is up to 15M for 160 clients. The node took 12M more than with two.
 
-**Fix.** A client's connection does not read ahead, and all its requests of over 4 KiB wait for room. The same case takes 53M, where it took 60M just before, and 48M with two clients.
+**Fix.** A client's connection does not read ahead, and all its requests of over 4 KiB wait for room. The case took 60M just before, and 48M with two clients. With the fix it had taken 53M when it was ended for want of processor time, with all clients
+at work and about two thirds of the answers given. With a 13th of the k-mers it takes 52M either way.
 
 **Test.** `a_reader_without_read_ahead_holds_no_buffer_while_it_pauses`. The whole case takes minutes of 160 processes, so `the_limit_is_kept_however_many_clients_look_up_at_once` stays at 48.
 
-**Cost.** A system call for each 4 KiB that a client sends, which was not timed. Each connection still holds up to one record of TLS, which is 16 KiB, twice.
+**Cost.** A system call for each 4 KiB that a client sends, which was not timed. Each connection still holds up to one record of TLS, which is 16 KiB, twice. The manual's figure for further clients follows from that. A run with 500 overloaded the machine, and gave no figure.
