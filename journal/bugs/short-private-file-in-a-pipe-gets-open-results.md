@@ -13,5 +13,6 @@ every file counts but programs, and text that has no bases and does not begin li
 
 **Test.** `a_writers_file_closes_the_results_if_it_may_hold_reads_however_short_it_is`.
 
-**Cost.** Any other private binary file of a writer's in such a folder closes the results too, as does a script with an adapter and no `#!`.
+**Cost.** Any other private binary file of a writer's in such a folder closes the results too, which is the safe side.
 A third tester, a model, showed that with a key. It was left so: the reads that a private key opens are private.
+A script without `#!` that named an adapter closed them too, so bases now count only if they fill a line or a column.

@@ -101,7 +101,9 @@ fn may_be_reads(head: &[u8]) -> bool {
     let is_program =
         has(0, &["#!", "\x7fELF"]) || has(0, &["PK\x03\x04"]) && has(FIRST_NAME_IN_ZIP, &["META-INF/", "__main__.py"]);
     let is_binary = head.iter().any(|it| it.is_ascii_control() && !it.is_ascii_whitespace());
-    let has_bases = head.split(|it| !b"ACGTNacgtn".contains(it)).any(|run| run.len() >= FEWEST_BASES);
+    // They must fill a line or a column, since a script may name an adapter.
+    let are_bases = |field: &[u8]| field.len() >= FEWEST_BASES && field.iter().all(|it| b"ACGTNacgtn".contains(it));
+    let has_bases = head.split(|it| b"\t\r\n".contains(it)).any(are_bases);
     let is_marked = [&b"@"[..], b">", b"-----BEGIN"].iter().any(|it| head.trim_ascii_start().starts_with(it));
     !is_program && (is_binary || has_bases || is_marked)
 }

@@ -96,7 +96,15 @@ fn a_writers_file_closes_the_results_if_it_may_hold_reads_however_short_it_is() 
     let reads =
         [">a\nACGT\n", &zip("lane.fq"), "\n@r\nACGT\n+\nIIII\n", &sam, "Salted__\x01\x17", "-----BEGIN PGP MESSAGE"];
     let script = "#!/bin/sh\ncutadapt -a AGATCGGAAGAGCACACGTCTGAAC";
-    let others = [&zip("META-INF/MANIFEST.MF"), &zip("__main__.py"), "PKG=/opt\n", script, "a.fq\r\nb.fq\r\n", ""];
+    let others = [
+        &zip("META-INF/MANIFEST.MF"),
+        &zip("__main__.py"),
+        "PKG=/opt\n",
+        script,
+        &script[10..],
+        "a.fq\r\nb.fq\r\n",
+        "",
+    ];
     let cases = reads.map(|it| (it, 0)).into_iter().chain(others.map(|it| (it, 0o044)));
     beside_a_neighbour(PROJECT, |sandbox| {
         write(sandbox, "many.fq", &sandbox.read("0.fq").repeat(200), USER, 0o644);
