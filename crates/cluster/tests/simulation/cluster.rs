@@ -44,7 +44,7 @@ pub struct Cluster {
     /// The value of `--gone` for the nodes that are started from now on.
     pub said_to_be_gone: BTreeSet<Port>,
     /// The nodes that the user has moved, knowing that their earlier processes are dead. Each gets `--gone` for its own rank
-    /// if half of a team may be blank.
+    /// if half of a team may be blank, or if it is on the first of two hosts.
     pub known_to_have_moved: BTreeSet<Port>,
     /// The number of nodes that processes are told of from now on. The rest take no part.
     pub size: usize,
@@ -194,7 +194,7 @@ impl Cluster {
                 let could_split = self.judge.workload.streams().count() > 0 || config.spec.serve;
                 // The judge knows only those members of the first team that have begun their program.
                 let may_be_half = self.judge.harmed_nodes() >= self.size.div_ceil(2).max(2);
-                if could_split && (may_be_half || self.judge.may_have_forgotten()) {
+                if could_split && (may_be_half || self.judge.may_have_forgotten() || self.is_first_of_two_peers(port)) {
                     config.gone.extend(self.known_to_have_moved.get(&port));
                 }
                 config.finished_jobs = self.earlier_records.get(&port).cloned().unwrap_or_default();
@@ -207,6 +207,14 @@ impl Cluster {
             Role::Forger => self.start_client(port, clients::forge),
             Role::Querier => self.start_client(port, |client, judge| clients::query(client, judge, is_calm)),
         }
+    }
+
+    /// Whether the job is of `--peers` on two hosts, and this node's is the first or has more nodes.
+    fn is_first_of_two_peers(&self, node: Port) -> bool {
+        let (hosts, spec) = (&self.judge.workload.hosts, &self.judge.workload.spec);
+        let lead = (2 * hosts.iter().filter(|&&it| it == hosts[node]).count()).cmp(&hosts.len());
+        let is_first = hosts[node] == hosts[0] && (lead.is_eq() || spec.serve);
+        spec.own_inputs && BTreeSet::from_iter(hosts).len() == 2 && (is_first || lead.is_gt())
     }
 
     fn addresses(&self) -> Vec<String> {
