@@ -248,7 +248,8 @@ fn a_client_reaches_the_spare_of_a_host_that_has_woken() {
 /// The woken process takes the rank meanwhile, and may even lead.
 #[test]
 fn a_job_goes_on_with_a_spare_that_has_stalled_beside_a_host_that_has_woken() {
-    let (mut job, _old, first_peers) = with_woken_host(2);
+    let (mut job, old, first_peers) = with_woken_host(2);
+    eventually("the woken process is ready to lead", || old.output().contains("has found no leader").then_some(()));
     job.node(1).signal(Signal::STOP);
     eventually("the job has heard the woken process", || {
         let mut status = job.client_command("status", &first_peers);
