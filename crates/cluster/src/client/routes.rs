@@ -81,7 +81,7 @@ impl Routes {
         // A call that timed out has had its search already.
         let failed_at_once = answer.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::TimedOut);
         if failed_at_once && self.find_relay(node).await
-            || self.keeps_putting_off(node, &answer) && self.find_spare(node).await
+            || self.keeps_putting_off(node, request, &answer) && self.find_spare(node).await
         {
             return self.call_by_known_route(limit, node, request).await;
         }
@@ -149,12 +149,12 @@ impl Routes {
         true
     }
 
-    /// Notes a direct answer, and gives whether a look for the node's spare is due.
-    fn keeps_putting_off(&self, node: usize, answer: &io::Result<Response>) -> bool {
+    /// Notes a direct answer, and gives whether a look for the node's spare is due. A ping shows nothing, since any process answers it.
+    fn keeps_putting_off(&self, node: usize, request: &Request, answer: &io::Result<Response>) -> bool {
         let mut put_off = self.put_off.lock();
         let is_delay = matches!(answer, Ok(Response::Later(_) | Response::NotLeader(None)));
         let is_due = is_delay && put_off.entry(node).or_insert_with(Instant::now).elapsed() >= LONG_DELAY;
-        if is_due || !is_delay {
+        if is_due || !is_delay && !matches!(request, Request::Ping) {
             put_off.remove(&node);
         }
         is_due
@@ -216,6 +216,18 @@ mod tests {
         fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
             self.0.lock().insert(address.to_owned());
             Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_answers_only_pings_may_have_been_replaced() {
+        for (request, is_due) in [(Request::Ping, true), (Request::Stop, false)] {
+            let routes = Routes::new(Arc::new(Refusing::default()), Greeting::of_client(None, None), &[]);
+            let put_off = || routes.keeps_putting_off(0, &Request::Status, &Ok(Response::NotLeader(None)));
+            assert!(!put_off());
+            sleep(LONG_DELAY).await;
+            assert!(!routes.keeps_putting_off(0, &request, &Ok(Response::Done)));
+            assert_eq!(put_off(), is_due);
         }
     }
 
