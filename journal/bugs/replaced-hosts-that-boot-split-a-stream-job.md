@@ -7,7 +7,7 @@ A job of any size split so if one host left at SIGTERM and got a spare, all othe
 
 **Cause.** The manifest of the old first host listed the spare of the second. The old second host was a new process, and so passed for an ordinary replacement of its own spare. Only a process that had woken was doubted.
 
-**Fix.** Under `--peers`, a new process is doubted too if its node has had that host before. The manifest lists those hosts already. The spare of the first host [now needs `--gone`](a-spare-on-each-side-splits-a-stream-job.md) as well.
+**Fix.** Under `--peers`, a new process is doubted too if its node has had that host name or that IP address before. At first only names counted, and an independent tester of the fix, a model, got past it with a spare that had the old name. The spare of the first host [now needs `--gone`](a-spare-on-each-side-splits-a-stream-job.md) as well.
 
 | Other option | Why not |
 |---|---|
@@ -15,4 +15,16 @@ A job of any size split so if one host left at SIGTERM and got a spare, all othe
 
 **Test.** `a_replaced_host_that_boots_does_not_show_that_its_spare_is_dead`.
 
-**Cost.** A host that comes back after its spare has crashed needs `--gone`, unless most of the team has run on. Hosts are told apart by their names here, so a spare with the old host's name hides the return. A split then takes a `--gone` for a host that runs again.
+**Cost.** A host that comes back after its spare has crashed needs `--gone`, unless most of the team has run on. The manifest has a new field, `former_ips`.
+
+## A host that was never there (open)
+
+The same tester split a job whose last host was down when it began, so that a spare was that rank's first member. The others left at SIGTERM, and got spares. Then all the first hosts booted.
+The job has never seen the late one, so that passes for a spare of a host that has crashed. The two histories look alike to the nodes that answer.
+
+| Option | Why it was not built |
+|---|---|
+| Ask for `--gone` for any spare if most of the team has noted its exit, since those may have got spares without it | Every process notes that. So each job that has failed for want of a host would need the word to resume |
+| Ask the replaced process whether it runs | The manifest has only a digest of its address, and silence would prove nothing |
+
+**Test.** [The script](../../tests/known/hosts/late-host-and-drained-hosts-split-a-stream-job.py) is expected to fail.

@@ -164,6 +164,9 @@ pub(crate) struct Process {
     /// Whether one of those was replaced along with most of a team, which may go on serving lookups.
     #[serde(default)]
     pub has_replaced_majority: bool,
+    /// The IP addresses of the node's earlier processes, where those differ from this one's.
+    #[serde(default)]
+    pub former_ips: BTreeSet<IpAddr>,
 }
 
 impl Process {

@@ -124,7 +124,7 @@ fn a_manifest_of_the_first_release_is_read_whole_and_written_in_the_present_form
 fn a_manifest_without_the_marks_of_blank_and_leaving_nodes_still_opens() {
     let earlier = MANIFEST
         .replace(
-            r#", "address": null, "ip": null, "has_left": false, "replaced": [], "has_replaced_majority": false"#,
+            r#", "address": null, "ip": null, "has_left": false, "replaced": [], "has_replaced_majority": false, "former_ips": []"#,
             "",
         )
         .replace(r#" "audience": "All","#, "")

@@ -262,6 +262,8 @@ impl Roster {
                 let has_replaced_majority = predecessor.is_some() && are_most_replaced
                     || !replaced.0.is_empty() && listed.is_some_and(|it| it.has_replaced_majority);
                 replaced.0.extend(predecessor.map(|it| it.incarnation));
+                let ips = listed.into_iter().flat_map(|it| it.former_ips.iter().copied().chain(it.ip));
+                let former_ips = ips.filter(|&ip| Some(ip) != follower.hello.ip).collect();
                 let process = Process {
                     since,
                     incarnation,
@@ -273,6 +275,7 @@ impl Roster {
                     has_left: false,
                     replaced,
                     has_replaced_majority,
+                    former_ips,
                 };
                 processes.insert(node, process);
             }

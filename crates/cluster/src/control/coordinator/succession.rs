@@ -242,8 +242,10 @@ pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) 
     let may_have_spare = spec.own_inputs && manifest.has_open_stream() && manifest.view.spans_hosts();
     // A team has gone on with the spare of a host that has woken or booted, and may have replaced the others since.
     let is_back = |(node, spare): (&usize, &&Process)| {
-        let host = hash_of(&roster.host_of(*node));
-        roster.followers[node].report.job.is_some() || spec.own_inputs && spare.moves.iter().any(|it| it.1 == host)
+        let Follower { hello, report, .. } = &roster.followers[node];
+        let has_former_name = spare.moves.iter().any(|&(_, host)| host == hash_of(&hello.location.host));
+        let has_former_ip = hello.ip.is_some_and(|ip| spare.former_ips.contains(&ip));
+        report.job.is_some() || spec.own_inputs && (has_former_name || has_former_ip)
     };
     let may_go_on = hosts.len() > 1
         || replaced.iter().any(is_back)

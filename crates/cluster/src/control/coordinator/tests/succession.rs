@@ -138,19 +138,40 @@ fn a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead() {
 /// All that answer have been restarted. They may all have been replaced, one after the other, by spares that are going on.
 #[test]
 fn a_replaced_host_that_boots_does_not_show_that_its_spare_is_dead() {
-    for (host, goes_on) in [("host2", false), ("spare2", true), ("another", true)] {
+    let hear = |leader: &mut Leader, (host, ip): (&str, u8), node, incarnation, manifest| {
+        let heartbeat = leader.heartbeat_of(node, Report::default(), manifest);
+        let mut heartbeat = Heartbeat { incarnation, address: format!("10.0.0.{ip}:1"), ..heartbeat };
+        let hello = heartbeat.hello.as_mut().unwrap();
+        (hello.location.host, hello.ip) = (host.to_owned(), Some([10, 0, 0, ip].into()));
+        let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).unwrap();
+        leader.carry_out(effects);
+        leader.now += Duration::from_millis(250);
+        leader.on(Event::Tick);
+    };
+    for (spare, last, goes_on) in [
+        ("spare", ("host2", 2), false),
+        ("spare", ("host2", 9), false),
+        ("spare", ("another", 2), false),
+        ("host2", ("host2", 2), false),
+        ("spare", ("spare", 7), true),
+        ("spare", ("another", 9), true),
+    ] {
         let mut leader = Leader::with_stream();
-        leader.on(Event::Gone(2));
-        [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
-        hear_at(&mut leader, "spare2", (2, 7, Report::default()), None);
+        for (place, incarnation) in [(("host2", 2), 6), ((spare, 7), 7)] {
+            [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+            leader.on(Event::Gone(2));
+            [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+            hear(&mut leader, place, 2, incarnation, None);
+            assert_eq!(leader.coordinator.state().team.incarnations[&2], incarnation);
+        }
         let (epoch, manifest) = (leader.view().epoch, leader.coordinator.state().manifest.clone());
         let mut other = Leader::new();
         for _ in 0..GATHERING.as_secs() {
-            for (node, host) in ["host0", "host1", host, "host3"].into_iter().enumerate() {
-                hear_at(&mut other, host, (node, 10 + node as u64, Report::default()), Some(manifest.clone()));
+            for (node, place) in [("host0", 0), ("host1", 1), last, ("host3", 3)].into_iter().enumerate() {
+                hear(&mut other, place, node, 10 + node as u64, Some(manifest.clone()));
             }
         }
-        assert_eq!(other.view().epoch > epoch, goes_on, "{host}: {:?}", other.warnings);
+        assert_eq!(other.view().epoch > epoch, goes_on, "{spare}, {last:?}: {:?}", other.warnings);
     }
 }
 
