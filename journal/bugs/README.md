@@ -552,6 +552,7 @@ not in this repository, since the tests have taken their place.
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
 - [A rename that NFS had sent twice failed a job for good](resent-rename-fails-a-job-for-good.md)
 - [A simulated job that is restarted waits for a crawling disk for longer than the judge allows (open)](restart-waits-for-a-crawling-disk.md)
+- [A restarted first host never finds the spare of the second (open)](restarted-first-host-never-finds-the-spare.md)
 - [A serving job failed beside a file of the user's, once both holders of a part had been restarted](restarted-holders-of-parts-forget-them.md)
 - [An OUT that was restored wrote over the later manifests of the backups](restored-out-overwrites-the-manifests-of-the-backups.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)

@@ -7,15 +7,16 @@ A job of any size split so if one host left at SIGTERM and got a spare, all othe
 
 **Cause.** The manifest of the old first host listed the spare of the second. The old second host was a new process, and so passed for an ordinary replacement of its own spare. Only a process that had woken was doubted.
 
-**Fix.** Under `--peers`, a new process is doubted too if its node has had that host name or that IP address before. At first only names counted, and an independent tester of the fix, a model, got past it with a spare that had the old name. The spare of the first host [now needs `--gone`](a-spare-on-each-side-splits-a-stream-job.md) as well.
+**Fix.** Under `--peers`, while a stream is open and another node has been restarted too, a new process is doubted if its node has had that host name or that IP address before. At first only names counted, and an independent tester of the fix, a model, got past it with a spare that had the old name. The spare of the first host [now needs `--gone`](a-spare-on-each-side-splits-a-stream-job.md) as well.
 
 | Other option | Why not |
 |---|---|
+| Doubt such a host always | It was built first. The host then held its rank, made no team, and locked out a second spare, so the job failed |
 | Doubt a folder whose manifest lists an earlier process of its node | A leader gives its manifest to such a node, which would pass after one more restart |
 
-**Test.** `a_replaced_host_that_boots_does_not_show_that_its_spare_is_dead`.
+**Test.** `a_replaced_host_that_boots_does_not_show_that_its_spare_is_dead` and `the_second_host_comes_back_after_its_spare_has_crashed_if_the_first_has_run_on`.
 
-**Cost.** A host that comes back after its spare has crashed needs `--gone`, unless most of the team has run on. The manifest has a new field, `former_ips`.
+**Cost.** A host that comes back after its spare has crashed needs `--gone`, if another node has been restarted too, and most of the team has not run on. The manifest has a new field, `former_ips`.
 
 ## A host that was never there (open)
 

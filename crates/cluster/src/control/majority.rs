@@ -44,16 +44,25 @@ impl Electorate {
     /// Whether the nodes that count outweigh the others. A tie is broken by any casting vote, by the number of members,
     /// then by that of all nodes, and then by that of the first three or five.
     pub fn is_won(&self, counts: impl Fn(usize) -> bool) -> bool {
-        let lead_on = |nodes: &Vec<usize>| HOST_WEIGHT * lead(nodes.iter().copied(), &counts) / nodes.len() as i64;
-        let by_weight = self.hosts.values().map(lead_on).sum::<i64>().cmp(&0);
         let by_first = || lead(0..self.nodes.min(if self.nodes < 5 { 3 } else { 5 }), &counts).cmp(&0);
         let by_nodes = || lead(0..self.nodes, &counts).cmp(&0);
-        by_weight
+        self.by_weight(&counts)
             .then(lead(self.casting_vote, &counts).cmp(&0))
             .then(self.by_members(&counts))
             .then_with(by_nodes)
             .then_with(by_first)
             .is_gt()
+    }
+
+    /// Whether the members that count are exactly half, by weight and by number, and the first is among them.
+    pub fn is_first_half(&self, counts: impl Fn(usize) -> bool) -> bool {
+        self.by_weight(&counts).then(self.by_members(&counts)).is_eq()
+            && self.hosts.values().flatten().min().is_some_and(|&first| counts(first))
+    }
+
+    fn by_weight(&self, counts: impl Fn(usize) -> bool) -> Ordering {
+        let lead_on = |nodes: &Vec<usize>| HOST_WEIGHT * lead(nodes.iter().copied(), &counts) / nodes.len() as i64;
+        self.hosts.values().map(lead_on).sum::<i64>().cmp(&0)
     }
 
     /// Compares the number of members that count with that of the others.

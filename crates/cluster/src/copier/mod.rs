@@ -118,7 +118,7 @@ impl Copier {
             let epoch = Some(self.follower.job_update.borrow().view.epoch);
             let round = match self.due().filter(|&(goal, _)| goal != Goal::GivenToTeam || given != epoch) {
                 Some((_, wait)) if since.elapsed() < wait => continue,
-                Some((goal, _)) => Some((goal, self.copy(goal, Duration::ZERO).await)),
+                Some((goal, _)) => Some((goal, self.copy(goal, Duration::ZERO, CALL_LIMIT).await)),
                 None => None,
             };
             match round {
@@ -160,7 +160,7 @@ impl Copier {
         loop {
             has_read = has_read || reading.as_mut().now_or_never().is_some();
             let more_time = delay.min(deadline - (Instant::now() + LEAST_LINK_TIMEOUT / 2));
-            let round = self.copy(std::mem::replace(&mut goal, Goal::HandedOver), more_time).await;
+            let round = self.copy(std::mem::replace(&mut goal, Goal::HandedOver), more_time, patience).await;
             // A node that takes batches may not have been there for the first question.
             if has_read && !doubted.is_empty() && matches!(round, Round::Advanced | Round::Done) {
                 let files;
@@ -223,8 +223,9 @@ impl Copier {
         }
     }
 
-    /// Works for one round, and gives the others so much `more_time` than usual to answer.
-    async fn copy(&self, goal: Goal, more_time: Duration) -> Round {
+    /// Works for one round, and gives the others so much `more_time` than usual to say what they hold. Once they have, it
+    /// waits for each with this `patience`.
+    async fn copy(&self, goal: Goal, more_time: Duration, patience: Duration) -> Round {
         let (Follower { config, store, progress, contact, .. }, rpc) = (&*self.follower, &*self.rpc.lock().await);
         let mut replicas = store.all_replicas();
         let Some(manifest) = self.follower.manifest.latest() else { return Round::Done };
@@ -300,7 +301,7 @@ impl Copier {
             let (taker, version, job) = (best_taker(at), replicas[at].version, manifest.job);
             async move {
                 if let Some(taker) = taker {
-                    has_advanced.fetch_or(self.send(rpc, job, taker, version).await, Relaxed);
+                    has_advanced.fetch_or(self.send(rpc, job, taker, version, patience).await, Relaxed);
                 }
             }
         };
@@ -321,10 +322,10 @@ impl Copier {
     }
 
     /// Gives whether the batch has arrived.
-    async fn send(&self, rpc: &RpcClient, job: u64, taker: &Taker, version: BatchVersion) -> bool {
+    async fn send(&self, rpc: &RpcClient, job: u64, taker: &Taker, version: BatchVersion, patience: Duration) -> bool {
         let store = &self.follower.store;
         let tell = |request| async move {
-            let answer = rpc.call_unless_still(CALL_LIMIT, taker.node, &Request::Spare { job, request }).await;
+            let answer = rpc.call_unless_still(patience, taker.node, &Request::Spare { job, request }).await;
             match answer {
                 Ok(Response::Done) => return true,
                 Ok(Response::Unwanted) => _ = self.unwanted.lock().insert((taker.node, version.id, version.digest)),

@@ -209,12 +209,18 @@ impl Cluster {
         }
     }
 
-    /// Whether the job is of `--peers` on two hosts, and this node's is the first or has more nodes.
+    /// Whether a job of `--peers`, or the last team of one with a stream, has two hosts, and this node's is the first or has more nodes.
     fn is_first_of_two_peers(&self, node: Port) -> bool {
-        let (hosts, spec) = (&self.judge.workload.hosts, &self.judge.workload.spec);
-        let lead = (2 * hosts.iter().filter(|&&it| it == hosts[node]).count()).cmp(&hosts.len());
-        let is_first = hosts[node] == hosts[0] && (lead.is_eq() || spec.serve);
-        spec.own_inputs && BTreeSet::from_iter(hosts).len() == 2 && (is_first || lead.is_gt())
+        let workload = &self.judge.workload;
+        let last_team = self.judge.teams().into_values().rfind(|team| team.contains(&node));
+        let is_first_in = |nodes: BTreeSet<Port>| {
+            let (hosts, own) = (Vec::from_iter(nodes.iter().map(|&it| workload.hosts[it])), workload.hosts[node]);
+            let lead = (2 * hosts.iter().filter(|&&it| it == own).count()).cmp(&hosts.len());
+            let is_first = own == hosts[0] && (lead.is_eq() || workload.spec.serve);
+            BTreeSet::from_iter(hosts).len() == 2 && (is_first || lead.is_gt())
+        };
+        let last_team = last_team.filter(|_| workload.streams().count() > 0);
+        workload.spec.own_inputs && (is_first_in((0..workload.nodes()).collect()) || last_team.is_some_and(is_first_in))
     }
 
     fn addresses(&self) -> Vec<String> {

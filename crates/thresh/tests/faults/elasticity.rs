@@ -218,14 +218,30 @@ fn a_pause_is_explained_in_three_lines() {
     assert!(lines[..3].iter().all(|line| line.len() <= 200), "{lines:?}");
 }
 
+/// Waits until all nodes are at work in an epoch after this one, and gives that.
+fn await_team_after(job: &Job, epoch: u64) -> u64 {
+    let is_at_work = |node: &NodeStatus| node.role == Role::Member && node.phase == Some(Phase::INGEST);
+    job.await_status("a new team is at work", |it| it.epoch > epoch && it.nodes.iter().all(is_at_work)).epoch
+}
+
+#[test]
+fn the_second_host_comes_back_after_its_spare_has_crashed_if_the_first_has_run_on() {
+    let mut job = Setup::nodes(2).run();
+    let mut epoch = await_team_after(&job, 0);
+    for host in [2, 1] {
+        job.kill([1]);
+        job.setup.hosts[1] = host;
+        job.start_node(1);
+        epoch = await_team_after(&job, epoch);
+    }
+    job.submitter(STREAM).succeeds();
+    job.succeeds();
+}
+
 /// Gives a job whose last node has hung, got a spare, and woken. With it come the woken process and the first addresses.
 fn with_woken_host(nodes: usize) -> (Job, Process, Vec<String>) {
     let mut job = Setup { shares_state_dir: false, ..Setup::nodes(nodes) }.run();
     let (last, first_peers) = (nodes - 1, job.peers().to_vec());
-    let await_team_after = |job: &Job, epoch: u64| {
-        let is_at_work = |node: &NodeStatus| node.role == Role::Member && node.phase == Some(Phase::INGEST);
-        job.await_status("a new team is at work", |it| it.epoch > epoch && it.nodes.iter().all(is_at_work)).epoch
-    };
     let first = await_team_after(&job, 0);
     job.kill([last]);
     let old = job.start_beside(last);

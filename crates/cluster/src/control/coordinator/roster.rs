@@ -62,6 +62,15 @@ impl Follower {
         self.report.job.is_none() && (self.manifest_job != Some(job) || self.is_manifest_blank)
     }
 
+    /// Whether its node has had a host of its name before this `latest` process.
+    pub fn has_former_name(&self, latest: &Process) -> bool {
+        latest.moves.iter().any(|&(_, host)| host == hash_of(&self.hello.location.host))
+    }
+
+    pub fn has_former_ip(&self, latest: &Process) -> bool {
+        self.hello.ip.is_some_and(|ip| latest.former_ips.contains(&ip))
+    }
+
     pub fn runs_in(&self, folder: &FolderBeside) -> bool {
         folder.segment.as_ref().is_some_and(|name| self.hello.segment_prefixes.iter().any(|it| name.starts_with(it)))
     }
@@ -257,7 +266,15 @@ impl Roster {
                 let has_returned = follower.report.job.is_some();
                 let address = self.config.spec.own_inputs.then(|| hash_of(&follower.address));
                 let mut replaced = listed.map(|it| it.replaced.clone()).unwrap_or_default();
-                replaced.0.retain(|&it| it != incarnation);
+                // A process that is back on the node's only earlier host, with its folder, shows that the one there has ended.
+                let is_back = |it: &Process| {
+                    it.moves.len() == 1
+                        && it.replaced.0.len() == 1
+                        && follower.has_former_name(it)
+                        && follower.has_former_ip(it)
+                };
+                let is_home = listed.is_some_and(is_back) && !has_returned && !follower.is_blank(self.manifest().job);
+                replaced.0.retain(|&it| it != incarnation && !is_home);
                 let predecessor = self.unconfirmed_predecessor(self.manifest().job, node);
                 let has_replaced_majority = predecessor.is_some() && are_most_replaced
                     || !replaced.0.is_empty() && listed.is_some_and(|it| it.has_replaced_majority);

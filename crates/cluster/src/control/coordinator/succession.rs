@@ -239,13 +239,14 @@ pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) 
         roster.predecessor_elsewhere(job, node).is_some_and(|it| !hosts.contains(&it.host))
             || roster.latest_process(job, node).is_none() && !roster.is_said_to_be_gone(node)
     };
-    let may_have_spare = spec.own_inputs && manifest.has_open_stream() && manifest.view.spans_hosts();
-    // A team has gone on with the spare of a host that has woken or booted, and may have replaced the others since.
+    let are_peers_taking_reads = spec.own_inputs && manifest.has_open_stream();
+    let may_have_spare = are_peers_taking_reads && manifest.view.spans_hosts();
+    // A team has gone on with the spare of a host that has woken or booted, and may have replaced the others since. The last to be
+    // replaced would know of that, so one that has booted is feared only beside another that has been restarted.
+    let fears_booted = are_peers_taking_reads && new.clone().any(|node| !replaced.contains_key(&node));
     let is_back = |(node, spare): (&usize, &&Process)| {
-        let Follower { hello, report, .. } = &roster.followers[node];
-        let has_former_name = spare.moves.iter().any(|&(_, host)| host == hash_of(&hello.location.host));
-        let has_former_ip = hello.ip.is_some_and(|ip| spare.former_ips.contains(&ip));
-        report.job.is_some() || spec.own_inputs && (has_former_name || has_former_ip)
+        let it = &roster.followers[node];
+        it.report.job.is_some() || fears_booted && (it.has_former_name(spare) || it.has_former_ip(spare))
     };
     let may_go_on = hosts.len() > 1
         || replaced.iter().any(is_back)
@@ -259,11 +260,11 @@ fn unconfirmed_predecessors(roster: &Roster, job: u64) -> BTreeMap<usize, &Proce
 }
 
 /// Whether the processes that may only be cut off, while others are heard in their place, are most of a team that may be the last.
-/// Of only two peers neither is a majority, so the first stands for one here.
+/// Peers could bring the absent to their side, so among them half is enough with the first member.
 pub(super) fn are_most_replaced(roster: &Roster, manifest: &JobManifest) -> bool {
     let replaced = unconfirmed_predecessors(roster, manifest.job);
-    roster.config.spec.own_inputs && roster.nodes() == 2 && replaced.contains_key(&0)
-        || electorates(roster, manifest).any(|(_, team)| team.is_won(|node| replaced.contains_key(&node)))
+    let (counts, are_peers) = (|node| replaced.contains_key(&node), roster.config.spec.own_inputs);
+    electorates(roster, manifest).any(|(_, team)| team.is_won(counts) || are_peers && team.is_first_half(counts))
 }
 
 /// Says so if every node is heard, but the job cannot count on some of them.

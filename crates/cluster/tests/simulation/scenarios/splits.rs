@@ -116,6 +116,24 @@ pub fn only_the_second_of_two_hosts_gets_a_spare_without_the_users_word() -> Scr
     job
 }
 
+/// The first may only be cut off, and have got spares for both others.
+pub fn the_first_of_the_last_two_hosts_gets_no_spare_without_the_users_word() -> Script {
+    let mut job = half_saved(3, |it| it.spec.own_inputs = true);
+    job.terminate([2]);
+    job.wait_until("it has left", |job| !job.is_running(2));
+    job.await_whole_team();
+    job.cut_power([0]);
+    job.destroy([0]);
+    job.network().move_port(0);
+    job.start([0, 2]);
+    assert_form_no_team(&mut job, &[0, 1, 2]);
+    job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 0"));
+    job.kill([0]);
+    job.start_without([0], &[0]);
+    job.await_whole_team();
+    job
+}
+
 /// The first host wins the tie, and goes on with the last, of whose return the second has not heard.
 pub fn a_host_that_has_left_may_be_back_beside_the_one_that_wins_a_tie() -> Script {
     let mut job = half_saved(3, |it| {

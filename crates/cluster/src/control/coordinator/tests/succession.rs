@@ -1,5 +1,7 @@
 //! What keeps a job from splitting, and from forgetting what it has acknowledged.
 
+use std::cmp::Reverse;
+
 use super::*;
 use crate::control::coordinator::succession::are_most;
 
@@ -135,19 +137,47 @@ fn a_replaced_process_that_wakes_does_not_show_that_its_spare_is_dead() {
     }
 }
 
+/// Lets a new process introduce itself from a host with this name and IP address.
+fn hear_new(leader: &mut Leader, (host, ip): (&str, u8), node: usize, incarnation: u64, manifest: Option<JobManifest>) {
+    let heartbeat = leader.heartbeat_of(node, Report::default(), manifest);
+    let mut heartbeat = Heartbeat { incarnation, address: format!("10.0.0.{ip}:1"), ..heartbeat };
+    let hello = heartbeat.hello.as_mut().unwrap();
+    (hello.location.host, hello.ip) = (host.to_owned(), Some([10, 0, 0, ip].into()));
+    let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).unwrap();
+    leader.carry_out(effects);
+    leader.now += Duration::from_millis(250);
+    leader.on(Event::Tick);
+}
+
+/// Lets node 2 crash, and gives it a new process in this place, which has a folder of the job.
+fn replace_at(leader: &mut Leader, place: (&str, u8), incarnation: u64) {
+    [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+    leader.on(Event::Gone(2));
+    [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+    let manifest = leader.coordinator.state().manifest.clone();
+    let has_joined = (0..PAUSE_LIMIT.as_secs()).any(|_| {
+        [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
+        hear_new(leader, place, 2, incarnation, Some(manifest.clone()));
+        leader.coordinator.state().team.incarnations.get(&2) == Some(&incarnation)
+    });
+    assert!(has_joined, "{:?}", leader.warnings);
+}
+
+#[test]
+fn a_process_that_is_back_in_its_nodes_first_place_shows_that_the_one_there_has_ended() {
+    for (place, is_feared) in [(("host2", 2), false), (("host2", 9), true), (("another", 2), true)] {
+        let mut leader = Leader::with_stream();
+        for (place, incarnation) in [(("host2", 2), 6), (("spare", 7), 7), (place, 8)] {
+            replace_at(&mut leader, place, incarnation);
+        }
+        let Reverse(feared) = &leader.coordinator.state().manifest.arguments.processes[&2].replaced;
+        assert!(feared.contains(&6) == is_feared && feared.contains(&7), "{place:?}: {feared:?}");
+    }
+}
+
 /// All that answer have been restarted. They may all have been replaced, one after the other, by spares that are going on.
 #[test]
 fn a_replaced_host_that_boots_does_not_show_that_its_spare_is_dead() {
-    let hear = |leader: &mut Leader, (host, ip): (&str, u8), node, incarnation, manifest| {
-        let heartbeat = leader.heartbeat_of(node, Report::default(), manifest);
-        let mut heartbeat = Heartbeat { incarnation, address: format!("10.0.0.{ip}:1"), ..heartbeat };
-        let hello = heartbeat.hello.as_mut().unwrap();
-        (hello.location.host, hello.ip) = (host.to_owned(), Some([10, 0, 0, ip].into()));
-        let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).unwrap();
-        leader.carry_out(effects);
-        leader.now += Duration::from_millis(250);
-        leader.on(Event::Tick);
-    };
     for (spare, last, goes_on) in [
         ("spare", ("host2", 2), false),
         ("spare", ("host2", 9), false),
@@ -157,18 +187,13 @@ fn a_replaced_host_that_boots_does_not_show_that_its_spare_is_dead() {
         ("spare", ("another", 9), true),
     ] {
         let mut leader = Leader::with_stream();
-        for (place, incarnation) in [(("host2", 2), 6), ((spare, 7), 7)] {
-            [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
-            leader.on(Event::Gone(2));
-            [0, 1, 3].into_iter().for_each(|node| _ = leader.hear_process(node, node as u64, leader.awaiting()));
-            hear(&mut leader, place, 2, incarnation, None);
-            assert_eq!(leader.coordinator.state().team.incarnations[&2], incarnation);
-        }
+        replace_at(&mut leader, ("host2", 2), 6);
+        replace_at(&mut leader, (spare, 7), 7);
         let (epoch, manifest) = (leader.view().epoch, leader.coordinator.state().manifest.clone());
         let mut other = Leader::new();
         for _ in 0..GATHERING.as_secs() {
             for (node, place) in [("host0", 0), ("host1", 1), last, ("host3", 3)].into_iter().enumerate() {
-                hear(&mut other, place, node, 10 + node as u64, Some(manifest.clone()));
+                hear_new(&mut other, place, node, 10 + node as u64, Some(manifest.clone()));
             }
         }
         assert_eq!(other.view().epoch > epoch, goes_on, "{spare}, {last:?}: {:?}", other.warnings);
