@@ -237,7 +237,7 @@ fn the_worst_of_deep_noisy_reads_do_not_pass_for_genes() {
     let foreign = random_letters(rng, 200_000);
     let [good, poor, worst] =
         [(20, 50), (2, 9), (2, 5)].map(|(depth, one_in)| reads(rng, &genome, 5000, depth, one_in));
-    let deep = good.clone() + &reads(rng, &genome, 5000, 20, 50) + &reads(rng, &genome, 5000, 4, 5);
+    let deep = reads(rng, &genome.repeat(2), 5000, 12, 5000) + &reads(rng, &genome, 5000, 3, 7);
     for fasta in [good + &poor + &worst + &contigs(&foreign, || 5000), deep] {
         assert_ne!(keeps_all("input.fq", &as_fastq(&fasta)), Some(true));
     }
