@@ -707,6 +707,7 @@ not in this repository, since the tests have taken their place.
 - [A test lost the node that it held](test-loses-the-node-that-it-holds.md)
 - [Three tests of a missed end failed on an overloaded machine](tests-of-a-missed-end-fail-under-load.md)
 - [A thin link is blamed for half of what it costs, so its test fails on a crowded machine](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
+- [A tetraploid of the right size is merged beside a contaminant (open)](tetraploid-of-the-right-size-is-merged-beside-a-contaminant.md)
 - [Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
 - [A thinly read hexaploid beside a contaminant got far shorter contigs than from `4d8eec97`](thin-hexaploid-beside-a-contaminant-gets-short-contigs.md)

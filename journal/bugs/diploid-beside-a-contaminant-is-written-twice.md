@@ -21,6 +21,8 @@ A limit of 1.2 mends that sample, and changes none of 76 tetraploids and contami
 **A second fix.** Flanks end side by side, where the duplication begins. The limit now applies only if one end in a hundred of the long unitigs has a partner, however long they are.
 `a_diploid_is_written_once_beside_a_contaminant_of_its_own_size` fails without that, and `the_long_flanks_of_duplications_are_not_taken_for_a_contaminant` guards the other side.
 
+Its cost is that subgenomes 0.5% apart beside a large unrelated chromosome are merged, in three of a tester's four samples. Their reads are those of a diploid or a triploid beside a contaminant.
+
 **What that leaves.** It helps only if the contaminant has hardly any repeats. In 1.5 Mb of three real genomes of *Klebsiella*, 9% to 24% of the ends have a partner, and in thinly read duplicated genomes 6% to 58%.
 Counting only long partners, with a line at a tenth of the ends, mends all three diploids beside *Klebsiella*. But it merges 14 of 30 much duplicated genomes for 12, with 117 more false joins. The rule as it is merges 22 of 60, as before.
 So such a diploid is still written twice, which loses nothing, and it warns. [The script](../../tests/known/genomes/diploid-beside-a-contaminant-is-written-twice.py) is expected to fail.
