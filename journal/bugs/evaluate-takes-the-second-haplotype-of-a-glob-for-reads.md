@@ -21,7 +21,7 @@ If its sequences are many and not sorted, the next files count with it whose pat
 
 **Test.** `an_assembly_that_a_pattern_has_put_among_the_reads_is_refused_and_long_reads_are_not`, `nanopore_reads_may_follow_the_assembly_in_many_files_or_beside_a_pipe` and `what_is_no_assembly_is_refused_by_name`.
 
-**Cost.** Few Nanopore reads in FASTA must be named elsewhere in the command. An assembly that is named elsewhere counts as reads, as it did in `4d8eec97`.
+**Cost.** Few Nanopore reads in FASTA must be named elsewhere in the command. So must reads in FASTA that are sorted by length, if they are few or stand beside a pipe. `4d8eec97` read both. An assembly that is named elsewhere counts as reads, as it did in `4d8eec97`.
 
 **What is left.** A larger assembly that was cut into even pieces passes for reads. It is the very file that 1x of accurate long reads can be, and those are a sound input.
 [The script](../../tests/known/genomes/assembly-in-even-pieces-passes-for-long-reads.py) is expected to fail.
