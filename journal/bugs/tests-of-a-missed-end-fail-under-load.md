@@ -19,9 +19,10 @@ There were two more causes.
 - It counted the pause as time that it had given the silent voters. So it founded a group at its first poll, whose old connections were still silent.
 - It took itself to be in touch again if it seemed to have a leader seven heartbeats after the pause. Answers that had waited in its sockets could make it seem so. This showed when the test failed once more, with the first cause mended.
 
-**Fix.** Any sleep or poll that ends 8 s late shows a pause. The wait then begins anew, and a poll that was under way is dropped. Only the answer to a heartbeat that was sent after the pause puts the node in touch again.
+**Fix.** Any sleep or poll that ends 8 s late shows a pause. That time is no part of the wait. Only the answer to a heartbeat that was sent after the pause puts the node in touch again.
 A timer of its own for noticing pauses was tried first. It changed the order of events in every simulated run, and so the outcome of seed 21000178.
+The wait also began anew after each pause at first. An independent tester of the fixes, a model, showed that a job in time slices of under 30 s then never goes on without a dead host.
 
-**Tests.** The scenarios `nodes_that_were_paused_still_give_silent_voters_their_time` and `nodes_that_were_paused_take_no_old_answer_for_a_sign_of_life`. Without their fixes, a group is founded in 12 of 12 and in 6 of 8 seeds.
+**Tests.** The scenarios `nodes_that_were_paused_still_give_silent_voters_their_time` and `nodes_that_were_paused_take_no_old_answer_for_a_sign_of_life`. Without their fixes, a group is founded in 12 of 12 and in 6 of 8 seeds. `a_node_that_is_paused_again_and_again_goes_on_without_a_dead_host` has the time slices.
 
-**Cost.** After such a pause, nodes whose voters really are silent wait up to 30 s longer.
+**Cost.** After such a pause, nodes whose voters really are silent wait for what is left of their 30 s.

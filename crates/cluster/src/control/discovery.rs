@@ -15,8 +15,8 @@
 //!
 //! A voter whose address refuses connections is not silent: its process has ended, and its part in the old group has
 //! ended with it. But a node that has been paused, or has found most voters silent, does not know what they did before
-//! they ended. They may have finished the job without it. For such a node only an answer counts. The time that it gives
-//! silent voters begins anew after a pause.
+//! they ended. They may have finished the job without it. For such a node only an answer counts. A pause is no part
+//! of the time that it gives silent voters.
 //!
 //! These rules make a second group rare, but a firewall may refuse connections too, and disks may be old. What keeps a job
 //! from splitting is the coordinator's `succession`, which trusts neither.
@@ -31,11 +31,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::coordinator::Event;
@@ -71,8 +70,8 @@ pub(crate) struct Discovery {
     pub raft: Arc<RaftNode>,
     pub leader: Arc<Leader>,
     pub follower: Arc<Follower>,
-    /// Whether this process has stood still since the last round began.
-    pub was_paused: AtomicBool,
+    /// How long this process has been paused since the last round began, if at all.
+    pub pause: Mutex<Option<Duration>>,
 }
 
 impl Discovery {
@@ -107,8 +106,8 @@ impl Discovery {
         let mut out_of_touch: Option<Instant> = None;
         let (founders, mut last_poll) = (voters::founders(self.config.spec.peers.len()), Instant::now());
         loop {
-            if self.was_paused.swap(false, Relaxed) {
-                (out_of_touch, quiet_since) = (Some(Instant::now()), Instant::now());
+            if let Some(pause) = self.pause.lock().take() {
+                (out_of_touch, quiet_since) = (Some(Instant::now()), Instant::now().min(quiet_since + pause));
             }
             let own = self.presence();
             if own.has_leader {
@@ -155,7 +154,8 @@ impl Discovery {
 
     /// Is called after each wait, with the time at which that had to end.
     fn notice_pause(&self, deadline: Instant) {
-        self.was_paused.fetch_or(deadline.elapsed() > LEAST_PAUSE, Relaxed);
+        let mut pause = self.pause.lock();
+        *pause = Some(deadline.elapsed()).filter(|&late| late > LEAST_PAUSE).max(*pause);
     }
 
     /// This node's place among those that may found a group: first the last known voters, then the `founders`.
@@ -256,8 +256,8 @@ impl Discovery {
         out_of_touch: &mut Option<Instant>,
     ) -> Option<GroupId> {
         let (nodes, began) = (self.config.spec.peers.len(), Instant::now());
-        let answers = Some(self.poll_enough(quiet).await).filter(|_| !self.was_paused.load(Relaxed))?;
-        let own = self.presence();
+        let answers = self.poll_enough(quiet).await;
+        let (own, pause) = (self.presence(), *self.pause.lock());
         let present = answers.values().filter_map(Answer::presence);
         let newest = present.clone().map(|it| it.group).fold(known.max(own.group), GroupId::max);
         // A voter that has been restarted does not wait for the group that has lost it.
@@ -286,8 +286,8 @@ impl Discovery {
             gone: &self.config.gone,
             is_lenient,
             has_all_reads: is_lenient && self.has_all_reads(&answers),
-            was_out_of_touch: out_of_touch.is_some(),
-            is_overdue: quiet + began.elapsed() >= wait_for_silent_nodes(&self.config),
+            was_out_of_touch: out_of_touch.is_some() || pause.is_some(),
+            is_overdue: quiet + began.elapsed() >= wait_for_silent_nodes(&self.config) + pause.unwrap_or_default(),
         };
         let (voters, round_trip) = poll.founding_voters(self.config.node)?;
         let group = GroupId {

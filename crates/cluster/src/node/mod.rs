@@ -137,7 +137,7 @@ impl Node {
             raft: raft.clone(),
             leader: leader.clone(),
             follower: follower.clone(),
-            was_paused: false.into(),
+            pause: Mutex::default(),
         });
         let batch_forwarder = follower.rpc.unconnected();
         let ending = Ending::new(context.config.clone(), follower.rpc.clone());

@@ -132,6 +132,7 @@ scenarios! {
     partitions::a_minority_of_the_last_team_founds_no_second_group: 12,
     partitions::nodes_that_were_paused_still_give_silent_voters_their_time: 12,
     partitions::nodes_that_were_paused_take_no_old_answer_for_a_sign_of_life: 8,
+    partitions::a_node_that_is_paused_again_and_again_goes_on_without_a_dead_host: 8,
     partitions::most_voters_form_no_team_without_most_of_the_last: 24,
     partitions::two_groups_that_are_founded_at_the_start_draw_one_job: 12,
     partitions::a_node_that_changes_sides_at_the_start_makes_no_second_team: 12,

@@ -81,6 +81,23 @@ pub fn nodes_that_were_paused_still_give_silent_voters_their_time() -> Script {
     job
 }
 
+/// A scheduler runs it in slices, each of which is shorter than the wait for a silent voter.
+pub fn a_node_that_is_paused_again_and_again_goes_on_without_a_dead_host() -> Script {
+    let mut job = super::elasticity::reading(2, |it| it.spec.parts = false);
+    let survivor = job.others(&[job.status().leader])[0];
+    job.cut_power(job.others(&[survivor]));
+    for _ in 0..6 {
+        for (is_paused, time) in [(true, seconds(12)), (false, seconds(8))] {
+            if job.is_running(survivor) {
+                job.pause(survivor, is_paused);
+                job.wait(time);
+            }
+        }
+    }
+    assert!(!job.is_running(survivor), "it still waits");
+    job
+}
+
 /// The leader's last answers wait in their sockets, and seem new when they wake. The voters have finished the job since.
 pub fn nodes_that_were_paused_take_no_old_answer_for_a_sign_of_life() -> Script {
     let mut job = super::elasticity::reading(8, |it| it.has_shared_out = false);
