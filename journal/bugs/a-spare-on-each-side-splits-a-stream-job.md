@@ -20,4 +20,4 @@ At first, ranks outside the team counted against both hosts. An independent test
 **Test.** `only_the_second_of_two_hosts_gets_a_spare_without_the_users_word` and `the_first_of_the_last_two_hosts_gets_no_spare_without_the_users_word`. `every_node_may_be_replaced_at_a_new_address_in_turn` had pinned the bug. For that host it now demands the pause, and gives the word.
 The simulator's user gives it for such a host too, as the manual asks. Its usual seed 4069 had demanded that one side of the tester's job of three goes on without it.
 
-**Cost.** If that host crashes while a stream is open, its spare on another host needs `--gone`. The job names the ranks. A host that has left at a signal, or is restarted, needs none.
+**Cost.** If that host crashes while a stream is open, its spare on another host needs `--gone`. The job names the ranks. A host that is restarted needs none. Nor does one that has left at a signal, if the other or its own folder knows of that.

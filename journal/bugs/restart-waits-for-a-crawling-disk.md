@@ -29,4 +29,4 @@ A node finished its check before it looked whether the job had succeeded without
 
 **Test.** That seed, and `a_node_that_checks_a_crawling_disk_ends_with_its_job`.
 
-**Cost.** A stream's folder that takes longer still is kept, with a warning. A node with an OUT of its own cannot see the success, and finishes its check as before.
+**Cost.** A stream's folder that takes longer still may be kept, with a warning. A node with an OUT of its own cannot see the success, and finishes its check as before.
