@@ -696,7 +696,7 @@ not in this repository, since the tests have taken their place.
 - [A table without its receipt had an unchecked threshold](table-without-its-receipt-has-an-unchecked-threshold.md)
 - [A deep tandem array made good pairs unusable in a small genome](tandem-array-makes-good-pairs-unusable.md)
 - [Tandem arrays were left out of a size that had been right](tandem-arrays-now-halve-a-right-size.md)
-- [A task claimed the older of its host's two folders](task-claims-the-older-of-its-hosts-two-folders.md)
+- [A task claimed the older of its host's two folders (open in part)](task-claims-the-older-of-its-hosts-two-folders.md)
 - [A task failed because it read another's folder while a spare replaced that](task-reads-a-folder-while-its-spare-replaces-it.md)
 - [The first fix for a hung task made the script kill sound jobs](task-that-gives-up-has-the-script-kill-the-sound-job.md)
 - [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)

@@ -1,4 +1,4 @@
-# A task claimed the older of its host's two folders
+# A task claimed the older of its host's two folders (open in part)
 
 **Found by.** An independent tester of the jobs of `srun`, a model. `4d8eec97` has it too.
 
@@ -15,4 +15,8 @@ To go by the epoch alone would be simpler. But where hosts share their folders, 
 **Test.** `a_host_that_has_had_more_tasks_goes_on_from_its_latest_folder`, and the two after it.
 In 120 random series of four layouts, 3 acknowledged other reads before the fix, and none after it. As many steps were refused. Nor did any of 418 series of six layouts with killed tasks, of which one asked for `--gone`.
 
-**Cost.** None. `4d8eec97` noted no teams, so the first step after an upgrade still chooses by number.
+**Cost.** None.
+
+**What is left.** `4d8eec97` noted no teams. So the first step after an upgrade still chooses by number, and may also go on from [hosts that the job has left behind](return-to-earlier-hosts-forgets-acknowledged-reads.md).
+The epochs of a host's folders could mend the first, if hosts that share their folders were told apart in another way. That has not been tried.
+[The script](../../tests/known/tasks/first-step-after-an-upgrade-takes-an-older-folder.sh) is expected to fail. It removes the notes, and fails alike with that release itself.
