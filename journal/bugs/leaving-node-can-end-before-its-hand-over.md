@@ -56,7 +56,7 @@ Those seeds chose that fix. Of 300 fresh ones, 16 failed with an earlier build, 
 | Both | 0 |
 
 Seed 80 then failed again, when the manifest had grown by a field. The node's answers came late, since the way to it was full too, and each of its calls still had only 10 s. Those now get the 30 s as well.
-To stop the node's own introductions did not help. The 300 seeds are those that chose the fix, and no fresh ones were run.
+To stop the node's own introductions did not help. Those 300 seeds chose the fix. Of 600 fresh ones, from 75000000, none fails.
 
 **Test.** `seeds_in_which_a_leaving_host_once_ended_on_a_full_link_pass`.
 

@@ -8,4 +8,5 @@
 
 **What is left to try.** A leader could take the address of a latest member that it does not hear. No fix was tried.
 
-**Test.** [The script](../../tests/known/hosts/restarted-first-host-never-finds-the-spare.py) is expected to fail.
+**Test.** [The script](../../tests/known/hosts/restarted-first-host-never-finds-the-spare.py) is expected to fail, but is a race.
+A form that cut off or paused the spare until the first host led, and had no fixed waits, showed the bug in none of 20 runs. So the cause above is not the whole of it.

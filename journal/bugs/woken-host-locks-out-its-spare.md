@@ -10,5 +10,6 @@
 That alone mended a restart, but not a stall: the old process had become the leader, so the spare was sent to itself. A node now takes that address from such a caller even if the rank leads, and ignores the other process for 10 s.
 
 **Test.** `a_process_that_has_been_replaced_does_not_lock_out_its_spare` and `a_job_goes_on_with_a_spare_that_has_stalled_beside_a_host_that_has_woken`.
+The second waits until the woken process is ready to lead. Without that wait, it passed without its fix too.
 
 **Cost.** None.

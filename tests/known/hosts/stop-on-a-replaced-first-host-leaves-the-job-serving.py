@@ -7,7 +7,7 @@ What should happen: `stop` fails, or the spare waits.
 Cause: the first host wins a tie, and hears nothing of the spare.
 With CONTROL=1 there is no spare.
 """
-# Race: `stop` fails if it comes before the first host has a team of its own.
+import json
 import subprocess
 
 from lib import CONTROL, THRESH, Job, on_host, reads, shell, until, verdict
@@ -23,7 +23,15 @@ if not CONTROL:
     job.start(0)
     is_spare_at_work = lambda: any(it["host"] == "host2" and it["role"] == "member" for it in job.status().get("nodes", []))
     assert until(lambda: is_spare_at_work() and is_answered(), 120), "the spare did not join"
-assert until(lambda: "lost node 1" in open("log0").read(), 120), "the first host did not go on"
-stop = subprocess.run([*on_host(0), THRESH, "stop", *first_list, "--timeout", "90"], capture_output=True, check=False)
+on_first = lambda command, *more: subprocess.run([*on_host(0), THRESH, command, *first_list, *more], capture_output=True, check=False)
+
+
+def serves_alone():
+    status = json.loads(on_first("status", "--json", "--timeout", "10").stdout or "{}")
+    return status.get("published") and [it["node"] for it in status["nodes"] if it["role"] == "member"] == [0]
+
+
+assert until(serves_alone, 150), "the first host did not go on"
+stop = on_first("stop", "--timeout", "90")
 is_serving = is_answered()
 verdict(int(stop.returncode == 0 and is_serving), f"`stop` exited with {stop.returncode}; the job serves on: {is_serving}")
