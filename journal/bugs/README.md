@@ -362,7 +362,7 @@ not in this repository, since the tests have taken their place.
 - [A majority that lost the race to publish exited with 75 beside the right contigs](majority-that-loses-the-race-to-publish-fails.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
 - [A thousand doubtful lanes exceeded `--memory`](many-lanes-exceed-memory.md)
-- [Many queries at once still exceeded the least memory](many-queries-still-exceed-the-least-memory.md)
+- [Many queries at once still exceed the least memory (open in part)](many-queries-still-exceed-the-least-memory.md)
 - [Many clients at once took the nodes over `--memory`](many-submits-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
 - [Two pipes of mates counted twice if one host paired them and another did not](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)

@@ -1,4 +1,4 @@
-# Many queries at once still exceeded the least memory
+# Many queries at once still exceed the least memory (open in part)
 
 **Found by.** A rerun of the scripts of known bugs on a development build of `e2ddbb22`.
 
@@ -8,8 +8,11 @@
 By arithmetic that is up to 15M for 160 clients. The node took 12M more than with two.
 
 **Fix.** A client's connection does not read ahead, and all its requests of over 4 KiB wait for room. The case took 60M just before, and 48M with two clients. With the fix it had taken 53M when it was ended for want of processor time, with all clients
-at work and about two thirds of the answers given. With a 13th of the k-mers it takes 52M either way.
+at work and about two thirds of the answers given. A whole run on eight cores, at the lowest priority, took 57M. With a 13th of the k-mers it takes 52M either way.
 
-**Test.** `a_reader_without_read_ahead_holds_no_buffer_while_it_pauses`. The whole case takes minutes of 160 processes, so `the_limit_is_kept_however_many_clients_look_up_at_once` stays at 48.
+**Test.** `a_reader_without_read_ahead_holds_no_buffer_while_it_pauses`.
 
-**Cost.** A system call for each 4 KiB that a client sends, which was not timed. Each connection still holds up to one record of TLS, which is 16 KiB, twice. The manual's figure for further clients follows from that. A run with 500 overloaded the machine, and gave no figure.
+**Cost.** A system call for each 4 KiB that a client sends, which was not timed.
+
+**What is left.** By reading, each connection still holds a record of TLS of 16 KiB twice, and a request that takes over 2 s to arrive gives its room up but keeps its bytes. Neither was measured by itself.
+Turning clients away would bound both, but a stopped one could then keep others out. [The script](../../tests/known/inputs/many-queries-exceed-the-least-memory.py) is expected to fail, as a race. In one run each, it took 54M with 160 clients and 58M with its 256.
