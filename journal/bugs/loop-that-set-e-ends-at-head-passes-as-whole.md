@@ -13,16 +13,17 @@
 | Read the shell's state from its memory | That needs the right to trace it |
 | **Read the shell's script** | It is the only thing in which the two differ |
 
-**Fix.** [`shell.rs`](../../crates/reads/src/shell.rs) looks at the shell's arguments and its script's file. The code is a failure if a pipeline with `head` has more after it: `&&`, or under `set -e` a command or the end of a loop.
+**Fix.** [`shell.rs`](../../crates/reads/src/shell.rs) looks at the shell's arguments and its script's file. The code is a failure if a pipeline with `head` has more after it: `&&`, or under `set -e` a command or the end of a loop. Outside of `<(...)`, only a loop that is piped counts.
 The message names the cause and `|| true`.
 
 **Test.** `a_loop_that_set_e_ends_at_head_is_refused_and_one_pipeline_is_not`, and the unit tests of that file.
 
 **Independent check.** The first form refused under `set -e` unless each `<(...)` was one pipeline. A tester, a model, had it refuse six whole pipes, such as `<(for ...; done | head)` and a function, and got `&&` past it.
-So the script must now show the harm, and not its absence.
+So the script must now show the harm, and not its absence. A second tester had whole pipes refused for a comment, and for `head` elsewhere in the script. That is why so little counts there.
 
-**Cost.** A whole pipe with the code 141 is refused if another part of its script has such a loop.
+**Cost.** A whole pipe with the code 141 is refused if another part of its script has such a substitution or a piped loop.
 
-**What is left.** The script is searched, and not parsed. A `set -e` that was typed, sourced or inherited is not seen, nor `sed q` or `awk` in the place of `head`.
+**What is left.** The script is searched, and not parsed. A `set -e` that was typed, sourced or inherited is not seen, nor `sed q`, `awk` or `seqkit head` in the place of `head`,
+nor a `head` in a function, at the end of an `if`, or in a script that is itself the writer.
 Those are among [the writers that fail further up](pipe-whose-producer-is-terminated-first-is-assembled.md).
 [The script](../../tests/known/inputs/sourced-set-e-ends-a-pipe-at-head.py) is expected to fail.

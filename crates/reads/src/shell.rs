@@ -1,7 +1,7 @@
 //! Tells from the script of a shell whether a failed pipeline may have ended it early. Its exit code is the same either way.
 //!
 //! It has ended early if a pipeline with `head` is followed by `&&`, or under `set -e` by any command. Nothing tells which part of its
-//! script a shell has run. So that must be within a `<(...)`, or else what follows must be another such pipeline, or the end of a loop.
+//! script a shell has run. So that must be within a `<(...)`, or else end a loop whose output is piped.
 
 use std::fs;
 use std::path::PathBuf;
@@ -54,7 +54,7 @@ fn may_end_early(script: &str) -> bool {
             .windows(2)
             .any(|two| fails_by_head(two[0]) && (has_set_e || two[1].starts_with("&&")) && is_more(two[1]))
     };
-    has_more_after_head(&outer, |next| first_word(next) == "done" || fails_by_head(next))
+    has_more_after_head(&outer, |next| first_word(next) == "done" && next.replace("||", "").contains('|'))
         || substitutions
             .iter()
             .any(|it| has_more_after_head(it, |next| !["}", "fi", "else", "elif"].contains(&first_word(next))))
@@ -78,7 +78,7 @@ fn is_set_e(command: &str) -> bool {
     words.next() == Some("set") && words.any(is_option)
 }
 
-/// The text of a script outside of any substitution, and that of each `<(...)`. What is quoted or in `$(...)` is left out.
+/// The text of a script outside of any substitution, and that of each `<(...)`. Comments and what is quoted or in `$(...)` are left out.
 fn parts_of(script: &str) -> (String, Vec<String>) {
     // Each parenthesis that is open has the letter before it, and the text before that.
     let (mut open, mut text, mut substitutions) = (Vec::new(), String::new(), Vec::new());
@@ -86,6 +86,10 @@ fn parts_of(script: &str) -> (String, Vec<String>) {
     for letter in script.chars() {
         match (quote, letter) {
             (Some(mark), _) => quote = quote.filter(|_| letter != mark),
+            (_, '#') if text.ends_with(' ') => {
+                quote = Some('\n');
+                text.push('\n');
+            }
             (_, '\'' | '"') => quote = Some(letter),
             (_, '(') => open.push((text.chars().last(), std::mem::take(&mut text))),
             (_, ')') => match open.pop() {
@@ -112,8 +116,7 @@ mod tests {
                 "t <(z a | head; z b)",
                 "t <(z | head) <(a 2> log | head | gzip\nb)",
                 "t <( (a | head); (b | head) )",
-                "first() { for f in a b; do z $f | head -n 8; done; }; t <(first)",
-                "z a | head\nz b | head",
+                "k=1 # it's odd\nt <(z a | head # one\nz b)",
             ] {
                 assert!(may_end_early(&format!("{start}{rest}")), "{start}{rest}");
                 assert!(!may_end_early(&format!("set -uo pipefail\n# set -e\n{rest}")), "{rest}");
@@ -124,6 +127,7 @@ mod tests {
                 "t <(\n  z a \\\n  | cut |\n  head\n)\n# <(a | head; c)",
                 "t <(for f in a b; do z $f; done | head) <( (a; b) | head) <(cd d && f=$(ls | head -1); z $f | head)",
                 "first() { z $1 | head; }; t <(first a) <({ z | head; })",
+                "v | head -1\nw | head -1\nfor f in a b; do ls | head; done\nt <(z | head # one; two\n)",
                 "(z | head) > p & t p; ls | head; echo",
                 "t <(for f in a b; do (z $f | head || true); done; z | head)",
             ] {

@@ -18,7 +18,7 @@ from lib import CONTROL, THRESH, dna, end, last_line, start
 
 SECONDS = 90
 
-subprocess.run([THRESH, *"simulate --profile haploid --genome-size 1M --coverage 30 -t 2 -o s --log error".split()], check=True, timeout=100)
+start("simulate --profile haploid --genome-size 1M --coverage 30 -t 2 -o s", "log").wait(100)
 Path("other.fa").write_text(f">other\n{dna(400_000)}\n")
 line = "assemble s/L1_R1.fq s/L1_R2.fq --serve -k 127 --nodes 3 -t 3 -o out -m"
 start(f"{line} 1M", "log").wait(50)
@@ -28,7 +28,7 @@ while not Path("out/contigs.fa").exists():
     assert job.poll() is None and time.monotonic() < deadline, last_line()
     time.sleep(0.1)
 # At the lowest priority, all of them together take less from other tests than four threads would.
-query = ["nice", "-n", "19", THRESH, *"query -o out --fasta other.fa --log error".split()]
+query = ["nice", "-n", "19", THRESH, "query", "-o", "out", "--fasta", "other.fa", "--log", "error"]
 clients = [subprocess.Popen(query, stdout=subprocess.DEVNULL) for _ in range(2 if CONTROL else 256)]
 atexit.register(lambda: [client.kill() for client in clients])
 deadline = time.monotonic() + SECONDS

@@ -176,7 +176,8 @@ fn every_job_takes_whole_files_and_takes_any_mates_as_single_reads() {
     let sandbox = files();
     for (number, job) in JOBS.iter().enumerate() {
         sandbox.run(&format!("{job} -o whole{number} -1 a_R1.fq -2 second.fq empty.fq other.fq genome.fa"));
-        sandbox.run(&format!("{job} -o cram{number} whole.cram"));
+        let with_copy = "-1 a_R1.fq -2 second.fq empty.fq other.fq genome.fa whole.cram";
+        sandbox.run(&format!("{job} -o cram{number} --allow-overlaps {with_copy}"));
         sandbox.run(&format!("{job} -o single{number} --single a_R1.fq a_R2.fq"));
         sandbox.run(&format!("{job} -o odd{number} --single --interleaved odd.fq"));
     }
