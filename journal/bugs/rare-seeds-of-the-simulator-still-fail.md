@@ -36,6 +36,9 @@
 | 61031236 | A node has not exited 190 s after the success, with a pause limit of 150 s | It is cut off, and has a failing disk and an OUT of its own. After 30 s it goes on alone, and only then does its pause limit begin. By the log, that is renewed once, and has 12 s left. No fix was tried |
 | 61034575 | A sound host is left out | Its link to a lossy leader fails a check. By reading, a tie spares the leader. Breaking the tie by [delayed heartbeats](lossy-hosts-connection-is-renewed-in-vain.md) did not change this seed, and was undone |
 | 61104659 | The job waits for a client | Four of five disks are lost, and with them every record of a closing. The fifth node had left before it. By the log, the job is right to wait, and the simulated user sends nothing again since no batch is lost |
+| 73002096 | A serving job has written its results, and a node fails with "stopped by a client" | Its two nodes are cut apart before they have confirmed the results, and the job pauses. A stop then arrives, as in 13025370. No fix was tried |
+| 73034916 | A sound host is left out | The leader's own link is lossy, and it takes another node for the one that keeps falling silent, as in 61034575. No fix was tried |
+| 73010306 | The job waits for a client, and does not say that batches are lost | One disk is rolled back and another wiped, and the third node had been killed before the closing. So [no disk knows of it](full-disk-and-old-disk-lose-acknowledged-reads.md). It fails at `7bb1acde`, and passes now by timing |
 | 41031448 | The job succeeds, but a node is refused as left over | Seven of nine nodes lose their disks while the other two are paused, and [draw a new job](node-is-refused-by-a-job-that-was-drawn-anew.md) of the same files |
 | 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
 | 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |
@@ -72,6 +75,8 @@ With the fixes above, 2 of the 8,000 from 52000000 failed: 52001564, 52007292. I
 At `a13c4aef`, 3 of the 50,000 from 61000000 failed, in the same mix as those from 43000000: 61031236, 61034575 and 61034611, all with pairs. Seeds 61102144 and 61104659 are from other kinds of run, from 61100000. So are the seven in which a batch was short of copies, and 61100380. In that one, three of eight nodes have moved, and the job asks for a `--gone` that the judge does not expect.
 
 At `b1ce01fc`, 2 of the 600 runs with racks from 71000000 failed: 71000114 and 71000551. In both, several hosts are replaced, the job asks for `--gone`, and the simulated user does not give it. By reading, that is [the cost of a fix](spares-and-one-dead-host-split-a-stream-job.md), as in 61100380. `spares_for_two_of_five_hosts_resume_a_stream_job` scripts it.
+
+At `7bb1acde`, 3 of 49,000 from 73000000 failed, none with a wrong result. All three are above.
 
 **Test.** `rare_seeds_are_expected_to_fail`, the scripts in `rare_causes.rs`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes was at first only named at the end of a run. That failed no test, since any change of timing can bring it about.

@@ -326,6 +326,8 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(61_102_144, &Run::Copies, "promise 5: node 5 fails");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
+    expect_failure(73_002_096, &Run::Random, "Refused(\"stopped by a client\")");
+    expect_failure(73_034_916, &Run::Paired, "left out: lost node 1: it keeps falling silent");
     expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");
 }
 
