@@ -16,8 +16,8 @@ from charset_normalizer import CharsetMatch, from_bytes
 from files import may_name
 
 COLUMNS = ("sample", "fastq_1", "fastq_2", "long_reads")
-# Under a heading with one of these words, a file of reads is only mentioned.
-NOTES = r"note|comment|remark|raw|orig|source|old|prev|align|map"
+# Under a heading with a word that begins so, a file of reads is only mentioned.
+NOTES = r"(?<![a-z])(note|comment|remark|raw|orig|source|old|prev|align|map)"
 # A name becomes that of a folder, of a column of the matrix, and the start of those of the contigs.
 NAME = r"[A-Za-z0-9][A-Za-z0-9._-]*"
 MOST_BYTES = 50_000_000

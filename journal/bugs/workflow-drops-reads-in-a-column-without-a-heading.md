@@ -7,7 +7,7 @@
 **Cause.** Only cells beyond the header's last were refused.
 
 **Fix.** A file is refused under no heading. Under any other, a FASTQ, BAM or CRAM file that exists is refused, unless the heading has a word such as `note`, `raw` or `original`.
-The first fix listed the headings that are like those of reads. A tester, a model, showed that it missed `ont_reads`, and refused `hifi_assembly`.
+The first fix listed the headings that are like those of reads. A tester, a model, showed that it missed `ont_reads`, and refused `hifi_assembly`. Another showed that `map` was then found within `unmapped`.
 
 **Test.** `test_reads_in_a_further_column_are_refused_unless_that_is_of_notes`, and a case of `test_mistakes_are_named`.
 

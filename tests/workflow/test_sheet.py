@@ -112,7 +112,7 @@ class Sheets(unittest.TestCase):
 
     def test_reads_in_a_further_column_are_refused_unless_that_is_of_notes(self):
         with tempfile.NamedTemporaryFile(suffix=".fq.gz") as reads, tempfile.NamedTemporaryFile(suffix=".fa") as contigs:
-            for heading in ("fastq_3", "HiFi", "ont_reads", "unpaired", "V4"):
+            for heading in ("fastq_3", "HiFi", "ont_reads", "unpaired", "V4", "hifi_unmapped", "unaligned"):
                 with self.assertRaisesRegex(SheetError, "would not be read"):
                     read(f"sample,fastq_1,fastq_2,{heading}\na,1,2,{reads.name}\n")
             for heading, cell in [("raw_reads", reads.name), ("hifi_assembly", contigs.name), ("fastq_ftp", "host/a.fq.gz")]:
