@@ -83,3 +83,25 @@ No file server, and no job on separate hosts, was timed.
 
 Since `2f8e72f4`, Ctrl-C needs no `--gone`, and `check` passes signed results on an open mount. But a job with an open stream needs `--gone` in more cases of several replaced hosts (P46).
 Inputs that share reads need `--allow-overlaps`, and a table that may be of an assembly or of reads needs `matrix --min-count`. Saved batches take 0.8% more disk.
+
+## Time, up to `5ec7d61d`
+
+The method is the last one, with `--seed 270512`.
+
+| Job | `4d8eec97` | `5ec7d61d` |
+|---|---|---|
+| The default assembly | 2.99 (2.99 to 3.01) | **3.10** (3.03 to 3.16) |
+| With `--long-reads` | 3.85 (3.80 to 3.95) | **4.05** (3.79 to 4.13) |
+| `count` | 1.88 (1.85 to 1.91) | **2.01** (1.97 to 2.07) |
+| `count` of a BAM | 1.05 (1.04 to 1.09) | **1.12** (1.05 to 1.12) |
+| `count` of a CRAM | 1.77 (1.65 to 1.80) | 1.74 (1.74 to 1.79) |
+| `count` of one file through a pipe | 5.86 (5.81 to 5.95) | 5.89 (5.85 to 6.02) |
+| `matrix` of two tables | 0.53 (0.48 to 0.58) | **0.59** (0.53 to 0.61) |
+| `evaluate` | 2.33 (2.27 to 2.39) | **2.52** (2.47 to 2.53) |
+| One lane as a stream, on three nodes | 2.64 (2.55 to 2.74) | 2.66 (2.60 to 2.71) |
+| Four peers, of which one is lost | 3.54 (3.50 to 3.82) | **3.96** (3.93 to 3.99) |
+
+The medians in bold lie outside the earlier range, at 4% to 12% more. The whole series took 2% longer, and 5% more processor time. That is about what `f7d5774e` cost, so the fixes since then do not show.
+The same answers were compared as before, and all agreed.
+
+The spare of the first of two peers now needs `--gone` while a stream is open (P46). A whole copy of an input needs `--allow-overlaps`.

@@ -26,7 +26,7 @@ use thresh_files::{Access, JobFolder, Lock, Mark, MarkedFolder, Mount, NodeFiles
 use thresh_transport::Secret;
 
 use crate::args::Job;
-use crate::input_size::InputSize;
+use crate::input_size::saved_bytes_of;
 use crate::listing::{Listing, lock_of, place_of};
 use crate::lock::{self, FolderLock};
 use crate::look::Look;
@@ -227,7 +227,7 @@ impl StateDir {
     /// Refuses a new job if the `copies` of the batches on the nodes `here`, out of `nodes` that share the inputs, cannot fit.
     pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize, copies: u8) -> Result<()> {
         let files = inputs.iter().filter_map(|input| match input.kind {
-            SourceKind::File(facts) => Some((input.files(), facts.size)),
+            SourceKind::File(facts) => Some((input, facts.size)),
             _ => None,
         });
         let files: Vec<_> = files.collect();
@@ -236,10 +236,8 @@ impl StateDir {
         if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || self.has_job()? {
             return Ok(());
         }
-        let paths: Vec<_> = files.into_iter().flat_map(|(lane, _)| lane.into_files()).collect();
-        let packed =
-            paths.par_iter().map(|path| Ok(InputSize::of(Path::new(path))?.packed_bytes())).sum::<Result<u64>>()?;
-        let needed = share(packed * nodes.min(copies.into()) as u64);
+        let saved = files.par_iter().map(|(input, _)| saved_bytes_of(input)).sum::<Result<u64>>()?;
+        let needed = share(saved * nodes.min(copies.into()) as u64);
         ensure!(
             needed <= free,
             "the saved reads need about {} in {}, but {} is free; make room, or choose another --state-dir",

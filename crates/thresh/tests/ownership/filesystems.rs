@@ -158,6 +158,22 @@ fn peers_that_share_too_small_a_disk_are_refused_at_once() {
     assert!(sandbox.logs().contains("the saved reads need about"));
 }
 
+/// Two copies of the packed reads alone would fit.
+#[test]
+fn small_batches_whose_parity_cannot_fit_are_refused_at_once() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--genome-size 300k --files 1");
+    let text_bytes: usize = reads.iter().map(|it| sandbox.read(it).len()).sum();
+    let script = format!(
+        "mkdir disk && mount -t tmpfs -o size={},mode=700 none disk && thresh assemble -k 31 --nodes 2 -t 2 -o out \
+         --state-dir disk/state --pause-limit 10 --batch-size 16K {}",
+        text_bytes / 2,
+        reads.join(" ")
+    );
+    sandbox.run_with_own_mounts(&script);
+    assert!(sandbox.logs().contains("the saved reads need about"), "{}", sandbox.logs());
+}
+
 #[test]
 fn an_edit_of_an_evaluated_assembly_is_seen_without_a_time_of_change() {
     let sandbox = sandbox();
