@@ -192,3 +192,44 @@ Three objections stand: seed 27048289 no longer passes, five of six leaving host
 | `a_full_out_leaves_no_contigs_...` | One input for four, and a limit of 20,000 bytes for 12,000 | Accepted. The limit must lie between the saved reads, which parity has enlarged, and the report. The assertions stay |
 | The known script of clones | Each host has its own OUT | Accepted. It fails, and passes without its trigger |
 | `holders`, and the tests of a woken process and of private pipes | A faster search, and more cases | As strict |
+
+## From `7bb1acde` to `20f6f470`
+
+An independent checker, a model that wrote none of the changes, read each change of an existing test up to `20f6f470`. It built nothing.
+It ran the known scripts that are said below to pass or fail on a build of `16a3fd3c`. All else that is said to pass is the authors' word.
+
+The three earlier objections are met. Seed 27048289 must pass again, five of six leaving hosts have their old scenario, and a test holds an evaluation's survivors to their memory.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The seeds of a leaving host on a full link, and the stop beside a replaced first host | They had to fail, and must now pass, with more cases | Stricter |
+| `every_node_may_be_replaced_at_a_new_address_in_turn` | For the first of two hosts, it demands a pause and gives `--gone` | Accepted. It pinned one side of a split. The 15 s stay, and the cost is a known issue |
+| The simulated user | Gives `--gone` for a moved node on the first or larger of two hosts, also of its last team | Accepted, though seed 4069 passes by it. That seed demanded one side of a split, and two scenarios demand the pause. It is wider than the manual, since it gives the word after a closing too |
+| `a_host_that_was_paused_does_not_succeed_...` | The record of the end may stay without a wait of 5 s | Accepted, though it had failed under load. The time did not tell who had sent the news. A scenario demands that a node which the leader has told keeps none, but that node has no differing copy |
+| Four fault tests that hold a node | The node seems to compute meanwhile | Accepted, though one had failed under load. A long hold was a second fault, which other tests inject on purpose. Spots, limits and assertions stay |
+| `a_job_goes_on_with_a_spare_that_has_stalled_...` (new) | It waits until the woken process may lead | Stricter. It had passed without its fix |
+| `the_disk_of_a_plan_has_room_...` | It has batches of 64K again | Stricter |
+| The tests of a copy on one host and in a pipe | They demand a refusal | Stricter |
+| Nine tests whose inputs are copies | They get `--allow-overlaps` | Accepted. The assertions stay, and the changelog names the refusal |
+| `every_job_takes_whole_files_...` | Its command with CRAM gets that option | As strict. It first took the CRAM alone, and got the other files back on objection |
+| `a_later_record_that_cannot_fit_...` | The long record follows short ones | Accepted. A first one is now refused at the start, which a new test demands |
+| `an_assembly_that_a_pattern_...` | Its HiFi reads are shuffled, and the old order must be refused | Accepted. Some assemblers write that order. On objection, the refusal of sorted reads is a stated cost |
+| The unit tests of `shell.rs` (new) | Two scripts that end early need no longer be seen | Eased, and accepted. They were right, but their rule refused whole pipes and was undone. Both are known issues, whose script shows another case |
+| `the_worst_of_deep_noisy_reads_...` (new) | Accurate reads replace its case of 40x with 2% errors | **Objection:** no reason is recorded, and the old case was sound. Three like inputs get the threshold 1 on `16a3fd3c`, and are rightly in doubt on `5ec7d61d`. Both cases should stay |
+| The known scripts of a plasmid, of a diploid beside a contaminant and of a giant record | Narrower cases | Accepted. The old ones pass, and the new ones fail. The plasmid's new test has 60 kb, where the old script had 30 |
+| The known script of deep long reads | A genome of one contig | Accepted. A test that must pass has the old genome |
+| The known scripts of long reads in many files, of a repetitive assembly and of a spare on each side | Deleted | Accepted. Two pass, and in the third the first spare now saves nothing. Tests that must pass replace them |
+| The known script of old disks | It pauses the nodes while it copies their disks | As strict |
+| The known script of a stop on a replaced host (new) | It waits for a team of one | Stricter. It was a race, and must fail on objection |
+| The known scripts of a restarted first host and of many queries (new) | They are races | **Objection:** they may pass or crash unseen, so two known issues have no test that must fail. A form of the first without fixed waits showed nothing in 20 runs |
+| The tests of decoders, full disks, send buffers, succession and the store, the simulator's client, the pinned manifest and one mutant | Moved, shared, given more cases, or follow new fields | As strict |
+
+Each line of the known issues has an expected failure. Those of a rotten copy and of a lost host's differing copy are races too.
+
+| Known issue that was removed | Verdict |
+|---|---|
+| A spare on each side, paused nodes that assemble again, a node that outlasts its job, and the cuts with kept haplotypes | Mended, each with a test |
+| Nanopore reads in many files, a whole copy, and thin HiFi reads | Mended, each with a test. What is left of the last two is listed |
+| A leaving host on a thin link | Mended. Only the seeds that chose the fix had been run. On objection 600 fresh ones were, and none fails |
+| A replaced first host that answers after a stop | Mended in part, and the rest is listed |
+| 160 queries at once | Not mended. Its case had not been run to the end. On objection it was, took 57M of 55M, and is listed again |
