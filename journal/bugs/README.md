@@ -757,6 +757,7 @@ not in this repository, since the tests have taken their place.
 - [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)
 - [A watcher that outlived its allocation requeued the job for ever](watcher-that-outlives-its-allocation-requeues-the-job-for-ever.md)
 - [A whole copy on one host counted twice](whole-copy-on-one-host-counts-twice.md)
+- [A woken host locks out a second spare (open)](woken-host-locks-out-a-second-spare.md)
 - [A replaced host that was back locked out its spare](woken-host-locks-out-its-spare.md)
 - [A woken node answered after the stop](woken-node-answers-after-the-stop.md)
 - [A publisher that wakes mixes two assemblies](woken-publisher-mixes-two-assemblies.md)
