@@ -233,3 +233,5 @@ Each line of the known issues has an expected failure. Those of a rotten copy an
 | A leaving host on a thin link | Mended. Only the seeds that chose the fix had been run. On objection 600 fresh ones were, and none fails |
 | A replaced first host that answers after a stop | Mended in part, and the rest is listed |
 | 160 queries at once | Not mended. Its case had not been run to the end. On objection it was, took 57M of 55M, and is listed again |
+
+After that check, the replaced case of `the_worst_of_deep_noisy_reads_do_not_pass_for_genes` was put back beside its successor.

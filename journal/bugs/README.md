@@ -745,6 +745,7 @@ not in this repository, since the tests have taken their place.
 - [An upgraded job of `srun` was stranded by the loss of its last old host](upgraded-job-is-stranded-by-the-loss-of-its-last-old-host.md)
 - [An upgraded job kept the misread scores of a BAM file](upgraded-job-keeps-misread-scores-of-a-bam.md)
 - [An upgraded job takes a changed file](upgraded-job-takes-a-changed-file-and-deletes-its-saved-reads.md)
+- [An upgraded job takes a cut file for a stream that has not begun (open)](upgraded-job-takes-a-cut-file-for-a-new-stream.md)
 - [An upgraded stream that ends in an orphan could not be closed](upgraded-stream-that-ends-in-an-orphan-cannot-be-closed.md)
 - [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)
 - [A variant that is no more frequent than a deep molecule's usual errors is lost (open)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)

@@ -237,8 +237,10 @@ fn the_worst_of_deep_noisy_reads_do_not_pass_for_genes() {
     let foreign = random_letters(rng, 200_000);
     let [good, poor, worst] =
         [(20, 50), (2, 9), (2, 5)].map(|(depth, one_in)| reads(rng, &genome, 5000, depth, one_in));
-    let deep = reads(rng, &genome.repeat(2), 5000, 12, 5000) + &reads(rng, &genome, 5000, 3, 7);
-    for fasta in [good + &poor + &worst + &contigs(&foreign, || 5000), deep] {
+    let other_rng = &mut rng.clone();
+    let deep = good.clone() + &reads(other_rng, &genome, 5000, 20, 50) + &reads(other_rng, &genome, 5000, 4, 5);
+    let accurate = reads(rng, &genome.repeat(2), 5000, 12, 5000) + &reads(rng, &genome, 5000, 3, 7);
+    for fasta in [good + &poor + &worst + &contigs(&foreign, || 5000), deep, accurate] {
         assert_ne!(keeps_all("input.fq", &as_fastq(&fasta)), Some(true));
     }
 }
