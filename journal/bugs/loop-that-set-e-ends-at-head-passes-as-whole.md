@@ -24,6 +24,6 @@ So the script must now show the harm, and not its absence. A second tester had w
 **Cost.** A whole pipe with the code 141 is refused if another part of its script has such a substitution or a piped loop.
 
 **What is left.** The script is searched, and not parsed. A `set -e` that was typed, sourced or inherited is not seen, nor `sed q`, `awk` or `seqkit head` in the place of `head`,
-nor a `head` in a function, at the end of an `if`, or in a script that is itself the writer.
+nor a `head` in a function, at the end of an `if`, in a loop that writes to a named pipe, or in a script that is itself the writer.
 Those are among [the writers that fail further up](pipe-whose-producer-is-terminated-first-is-assembled.md).
 [The script](../../tests/known/inputs/sourced-set-e-ends-a-pipe-at-head.py) is expected to fail.

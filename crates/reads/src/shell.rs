@@ -44,7 +44,7 @@ impl Script {
 
 fn may_end_early(script: &str) -> bool {
     let lines = script.lines().map(str::trim).filter(|it| !it.starts_with('#'));
-    let script = Vec::from_iter(lines).join("\n").replace("\\\n", " ").replace("|\n", "| ").replace("&&\n", "&& ");
+    let script = Vec::from_iter(lines).join("\n").replace("\\\n", " ");
     let (outer, substitutions) = parts_of(&script);
     let has_set_e = script.split([';', '\n', '(', '{', '&']).any(is_set_e);
     let has_more_after_head = |part: &String, is_more: fn(&str) -> bool| {
@@ -86,9 +86,10 @@ fn parts_of(script: &str) -> (String, Vec<String>) {
     for letter in script.chars() {
         match (quote, letter) {
             (Some(mark), _) => quote = quote.filter(|_| letter != mark),
-            (_, '#') if text.ends_with(' ') => {
-                quote = Some('\n');
-                text.push('\n');
+            (_, '#' | '\n') if letter == '\n' || text.ends_with([' ', '\t']) => {
+                let goes_on = ["|", "&&"].iter().any(|it| text.trim_end().ends_with(it));
+                text.push(if goes_on { ' ' } else { '\n' });
+                quote = (letter == '#').then_some('\n');
             }
             (_, '\'' | '"') => quote = Some(letter),
             (_, '(') => open.push((text.chars().last(), std::mem::take(&mut text))),
@@ -126,6 +127,7 @@ mod tests {
                 "for s in a b; do t <(z $(ls $s) | head | sed 'a;b'); done",
                 "t <(\n  z a \\\n  | cut |\n  head\n)\n# <(a | head; c)",
                 "t <(for f in a b; do z $f; done | head) <( (a; b) | head) <(cd d && f=$(ls | head -1); z $f | head)",
+                "t <(z a | head | # the first\n cat) <(z b | head\t# a; b\n)",
                 "first() { z $1 | head; }; t <(first a) <({ z | head; })",
                 "v | head -1\nw | head -1\nfor f in a b; do ls | head; done\nt <(z | head # one; two\n)",
                 "(z | head) > p & t p; ls | head; echo",

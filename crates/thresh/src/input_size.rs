@@ -29,11 +29,12 @@ pub struct InputSize {
 /// read counts for nothing, and is reported when the job reads it.
 pub fn packed_per_byte(inputs: &[Declared]) -> f64 {
     let files = inputs.iter().filter_map(|input| match input.kind {
-        SourceKind::File(facts) => Some((input, facts.size)),
+        SourceKind::File(facts) => Some((input.files(), facts.size)),
         _ => None,
     });
     let sampled = Vec::from_iter(files.step_by(inputs.len() / SAMPLED_LANES + 1));
-    let packed: u64 = sampled.par_iter().map(|(input, _)| saved_bytes_of(input).unwrap_or(0)).sum();
+    let packed = |path: &str| InputSize::of(Path::new(path)).map_or(0, |it| it.packed_bytes());
+    let packed: u64 = sampled.par_iter().map(|(lane, _)| lane.files().map(|path| packed(path)).sum::<u64>()).sum();
     packed as f64 / sampled.iter().map(|(_, size)| size).sum::<u64>().max(1) as f64
 }
 
