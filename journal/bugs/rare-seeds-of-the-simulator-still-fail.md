@@ -39,6 +39,9 @@
 | 73002096 | A serving job has written its results, and a node fails with "stopped by a client" | Its two nodes are cut apart before they have confirmed the results, and the job pauses. A stop then arrives, as in 13025370. No fix was tried |
 | 73034916 | A sound host is left out | The leader's own link is lossy, and it takes another node for the one that keeps falling silent, as in 61034575. No fix was tried |
 | 73010306 | The job waits for a client, and does not say that batches are lost | One disk is rolled back and another wiped, and the third node had been killed before the closing. So [no disk knows of it](full-disk-and-old-disk-lose-acknowledged-reads.md). It fails at `7bb1acde`, and passes now by timing |
+| 75010142 | A node does not exit after the success | Six faults meet as the job publishes. The restarted leader then waits for a node that has not joined. It was not traced further |
+| 75029760 | The job waits for a node that is lost for good | One of three nodes was down when another was lost. The job asks for `--gone`, and the simulated user gives none. It was not traced further |
+| 75027882, 75046542 | The job stands still, and names no reason | Each has a sick disk among four or more faults. Neither was traced, nor is it known which change made them fail |
 | 41031448 | The job succeeds, but a node is refused as left over | Seven of nine nodes lose their disks while the other two are paused, and [draw a new job](node-is-refused-by-a-job-that-was-drawn-anew.md) of the same files |
 | 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
 | 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |
@@ -76,7 +79,7 @@ At `a13c4aef`, 3 of the 50,000 from 61000000 failed, in the same mix as those fr
 
 At `b1ce01fc`, 2 of the 600 runs with racks from 71000000 failed: 71000114 and 71000551. In both, several hosts are replaced, the job asks for `--gone`, and the simulated user does not give it. By reading, that is [the cost of a fix](spares-and-one-dead-host-split-a-stream-job.md), as in 61100380. `spares_for_two_of_five_hosts_resume_a_stream_job` scripts it.
 
-At `7bb1acde`, 3 of 49,000 from 73000000 failed, none with a wrong result. All three are above.
+At `7bb1acde`, 3 of 49,000 from 73000000 failed, none with a wrong result. All three are above. So are the 4 of 50,000 from 75000000 that failed at `20f6f470`, again with no wrong result.
 
 **Test.** `rare_seeds_are_expected_to_fail`, the scripts in `rare_causes.rs`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes was at first only named at the end of a run. That failed no test, since any change of timing can bring it about.

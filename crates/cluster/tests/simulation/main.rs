@@ -328,6 +328,10 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
     expect_failure(73_002_096, &Run::Random, "Refused(\"stopped by a client\")");
     expect_failure(73_034_916, &Run::Paired, "left out: lost node 1: it keeps falling silent");
+    expect_failure(75_010_142, &Run::Random, "the job has succeeded, and node 1 does not exit");
+    expect_failure(75_027_882, &Run::Paired, "no progress");
+    expect_failure(75_029_760, &Run::Paired, "no progress");
+    expect_failure(75_046_542, &Run::Evaluation, "no progress");
     expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");
 }
 
