@@ -36,7 +36,7 @@ slowest, which finished counting 11 s after the mean host. It now leaves such la
 ## Steps
 
 A small pass of cleaning took four steps: removals, the passages to one node, its offers, and the new kinds. Now one node gathers, computes and answers
-[within a step](../crates/graph/src/shuffle.rs), so it takes two. The last rounds of labelling chains take one in the same way. That node also walks along a row of passages instead of doubling it, which took its greatest step from 18 to 8 ms of CPU time.
+[within a step](../crates/shuffle/src/lib.rs), so it takes two. The last rounds of labelling chains take one in the same way. That node also walks along a row of passages instead of doubling it, which took its greatest step from 18 to 8 ms of CPU time.
 
 | `plant` at 60 Mb on 8 nodes | Before | After |
 |---|---|---|

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use thresh_exchange::Result;
-use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
+use thresh_shuffle::{BucketLayout, Record, Word, all_to_all};
 
 use crate::checkpoint::{Checkpoint, Role, Slot};
 use crate::context::Context;

@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_assembly::{Checkpoint, Context, Role};
 use thresh_exchange::{Interrupted, Post, Result, Sink, Team};
-use thresh_graph::shuffle::{self, BucketLayout, Compact};
 use thresh_pool::{Pool, SpillCell};
 use thresh_reads::{Batch, InputError, Labels, for_each_fasta_batch, longest_window_bytes};
+use thresh_shuffle::{self as shuffle, BucketLayout, Compact};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The reason why the assemblies cannot be evaluated, in words for the user.

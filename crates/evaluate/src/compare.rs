@@ -12,9 +12,9 @@ use thresh_assembly::{Context, CountedReads};
 use thresh_dna::{Kmer, Stretches};
 use thresh_exchange::Result;
 use thresh_graph::Sequence;
-use thresh_graph::shuffle::{self, BucketId, BucketLayout, Compact, Inbox, Outbox, Record, RecordBuckets, Word};
 use thresh_rules::LEAST_MIN_COUNT;
 use thresh_rules::evaluation::{Copies, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, Verdicts, depth_of};
+use thresh_shuffle::{self as shuffle, BucketId, BucketLayout, Compact, Inbox, Outbox, Record, RecordBuckets, Word};
 use thresh_table::{Place, Plan, Shard};
 
 use crate::batches::{Batches, MOST_LETTERS};

@@ -10,9 +10,9 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use thresh_dna::{Kmer, Solid, Spectrum};
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{self, BucketLayout, Inbox, Outbox, Record, RecordBuckets};
 use thresh_rules::evaluation::{Verdict, Verdicts, is_of_dimers, least_telling_count};
 use thresh_rules::trusted::{LEAST_TRUSTED_COUNT, error_millionths, is_balanced, least_trusted_count};
+use thresh_shuffle::{self as shuffle, BucketLayout, Inbox, Outbox, Record, RecordBuckets};
 
 /// A task holds about so many deep k-mers at most. A bucket may have far more, if they begin with one microsatellite.
 const MOST_HELD: usize = 1 << 14;

@@ -9,9 +9,9 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_graph::Text;
-use thresh_graph::shuffle::{Compact, Inbox, Record};
 use thresh_pool::SpillCell;
 use thresh_rules::evaluation::{SEQUENCES_HEADER, SequenceRow, Support, Totals, write_stretch};
+use thresh_shuffle::{Compact, Inbox, Record};
 
 use crate::batches::Batches;
 use crate::compare::Answer;

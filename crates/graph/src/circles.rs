@@ -5,12 +5,12 @@ use std::collections::{BTreeSet, HashMap};
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_rules::circles::{SHORTEST_CIRCLE, leads_out};
+use thresh_shuffle::Record;
 
 use crate::graph::{Unitig, UnitigGraph, is_loop};
 use crate::ids::UnitigId;
 use crate::junction::JunctionSide;
 use crate::piece::Piece;
-use crate::record::Record;
 use crate::sequence::Sequence;
 
 impl UnitigGraph {

@@ -4,12 +4,11 @@
 //! ends at that junction, and can reply to the buckets that hold their unitigs. That finds the links.
 
 use thresh_exchange::{Result, Team};
+use thresh_shuffle::{self as shuffle, Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, Word, sorted_by_hash};
 
 use crate::graph::UnitigGraph;
 use crate::junction::JunctionSide;
-use crate::outbox::sorted_by_hash;
 use crate::piece::Piece;
-use crate::shuffle::{self, Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, Word};
 
 /// The first word of a record holds two flags, and then `reply_to` and `end` in so many bits each.
 const BUCKET_BITS: u32 = 23;

@@ -4,9 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use thresh_pool::{Pool, Priority};
-
-use crate::record::{Record, Word};
-use crate::storage::{RecordList, Source};
+use thresh_shuffle::{Record, RecordList, Source, Word};
 
 /// The pieces that are being collected are handed to the pool once they take this many words.
 const LIST_WORDS: usize = 16 << 10;

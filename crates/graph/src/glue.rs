@@ -23,9 +23,9 @@ use std::cmp::Reverse;
 
 use thresh_dna::{Instructions, Kmer, mix};
 use thresh_exchange::{Result, Team};
+use thresh_shuffle::{self as shuffle, Bucket, BucketLayout, Channel, Inbox, Outbox, Record, RecordBuckets, Word};
 
 use crate::piece::{self, GluedAt, Piece};
-use crate::shuffle::{self, Bucket, BucketLayout, Channel, Inbox, Outbox, Record, RecordBuckets, Word};
 
 /// One node finishes at most one part in so many of the pieces, so that a small job takes the same ways as a large one.
 const LEAST_SHRINKAGE: u64 = 16;
@@ -204,7 +204,7 @@ impl Gluing {
             let left = moved + waiting;
             let gatherer =
                 team.gatherer(left * size_of::<Word>() as u64).filter(|_| left <= at_first / LEAST_SHRINKAGE);
-            let layout = pieces.layout.with_volume(team, left + others);
+            let layout = pieces.layout().with_volume(team, left + others);
             self.run_round::<W>(team, layout.with_guessed_volume(team, moved + others), companion, gatherer)?;
             (rounds, has_pieces) = (rounds + 1, has_pieces && gatherer.is_none());
         }

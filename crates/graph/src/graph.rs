@@ -17,16 +17,14 @@ use thresh_exchange::{Result, Team};
 use thresh_pool::{Loaded, Spill};
 use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::{Carrying, Coverage};
+use thresh_shuffle::{BucketLayout, Record, Source, total};
 
 use crate::checksum::KmerChecksum;
 use crate::ids::{IdRanges, UnitigEnd, UnitigId};
 use crate::kept::KeptList;
 use crate::piece::{HAS_ALLELES, Piece};
-use crate::record::Record;
 use crate::sequence::Sequence;
-use crate::shuffle::{BucketLayout, total};
 use crate::sorted::{Chunk, SortedSequences, StoredChunk};
-use crate::storage::Source;
 
 /// A saved part of the graph's own unitigs ends with this byte, after their k.
 const IN_GRAPH: u8 = 0;

@@ -5,32 +5,7 @@ use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
 pub use thresh_rules::{UnitigEnd, UnitigId};
-
-use crate::shuffle::{BucketId, BucketLayout, Record, Word};
-
-impl Record<'_> for UnitigEnd {
-    #[inline]
-    fn write(&self, out: &mut Vec<Word>) {
-        self.number().write(out);
-    }
-
-    #[inline]
-    fn take(words: &mut &[Word]) -> Self {
-        Self::from_number(u64::take(words))
-    }
-}
-
-impl Record<'_> for Option<UnitigEnd> {
-    #[inline]
-    fn write(&self, out: &mut Vec<Word>) {
-        self.map_or(0, |end| end.number() + 1).write(out);
-    }
-
-    #[inline]
-    fn take(words: &mut &[Word]) -> Self {
-        u64::take(words).checked_sub(1).map(UnitigEnd::from_number)
-    }
-}
+use thresh_shuffle::{BucketId, BucketLayout};
 
 /// Says where each id is held. Every bucket holds a contiguous range of ids, and so does every node.
 ///

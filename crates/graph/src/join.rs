@@ -5,6 +5,7 @@ use std::io;
 
 use thresh_exchange::{Result, Team};
 use thresh_rules::Rules;
+use thresh_shuffle::{BucketLayout, Record, RecordBuckets, Source, total};
 
 use crate::checksum::KmerChecksum;
 use crate::fragments::Fragments;
@@ -13,8 +14,6 @@ use crate::graph::UnitigGraph;
 use crate::piece::{self, Counts};
 use crate::rescue::{KmerTable, Walks};
 use crate::sequence::Sequence;
-use crate::shuffle::{BucketLayout, Record, total};
-use crate::storage::{RecordBuckets, Source};
 
 /// Fragments that have been sent to meet their neighbours, and that [`join`] can now glue.
 pub struct Linked<'a, const W: usize> {

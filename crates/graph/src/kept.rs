@@ -5,12 +5,11 @@ use std::io;
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_pool::Priority;
+use thresh_shuffle::{Record, RecordList, Word};
 
 use crate::checksum::KmerChecksum;
 use crate::piece::Piece;
-use crate::record::{Record, Word};
 use crate::sequence::Sequence;
-use crate::storage::RecordList;
 
 /// Some unitigs of one round. They have no ids and no links, and any node may hold any of them.
 pub struct KeptList {

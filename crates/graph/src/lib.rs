@@ -15,7 +15,7 @@
 //!    named, and give the [`Text`] of each file. The k-mers of any round that no contig holds become alternates.
 //!
 //! A function that takes a [`Team`](thresh_exchange::Team) is collective unless it says otherwise: every node must call
-//! it, and in the same order. All data moves between nodes through [`shuffle`], which other stages can use too. No
+//! it, and in the same order. All data moves between nodes through [`thresh_shuffle`]. No
 //! node ever holds more than its share of the graph, and no result depends on the number of nodes or threads.
 //!
 //! Whatever grows with the input is divided into buckets that are kept in the node's pool of memory, and go to disk when
@@ -38,17 +38,12 @@ mod junction;
 mod kept;
 mod links;
 mod measure;
-mod outbox;
 mod partners;
 mod paths;
 mod piece;
-mod record;
 mod rescue;
 mod sequence;
-pub mod shuffle;
 mod sorted;
-mod staging;
-mod storage;
 
 pub use checksum::KmerChecksum;
 pub use clean::{Changes, EditableGraph, clean};

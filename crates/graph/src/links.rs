@@ -6,11 +6,11 @@ use std::ops::Range;
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Loaded, Spill, SpillCell};
+use thresh_shuffle::{Bucket, Inbox, Record, Word};
 
 use crate::end_record::{EndRecord, for_each_junction};
 use crate::graph::UnitigGraph;
 use crate::ids::{IdRanges, UnitigEnd};
-use crate::shuffle::{Bucket, Inbox, Record, Word};
 
 /// The links at the ends of this node's unitigs.
 ///

@@ -3,12 +3,11 @@
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_rules::measure::{self, Survey};
+use thresh_shuffle::{Record, total};
 
 use crate::graph::UnitigGraph;
 use crate::junction::JunctionSide;
 use crate::piece::Piece;
-use crate::record::Record;
-use crate::shuffle::total;
 
 impl UnitigGraph {
     /// Surveys this node's unitigs, given the number of k-mers in the reads. The whole team must call this.

@@ -11,8 +11,8 @@ use std::ops::Add;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
 use thresh_rules::{Coverage, sort_key};
+use thresh_shuffle::{Record, Word};
 
-use crate::record::{Record, Word};
 use crate::sequence::{Sequence, SequenceBuf};
 
 /// The marks of a piece. A glued piece has those of both its parts.

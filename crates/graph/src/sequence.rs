@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, mix, reverse_complement_word, spell_word};
-
-use crate::record::{Record, Word, take_words};
+use thresh_shuffle::{Record, Word, take_words};
 
 /// A borrowed sequence of bases. A base is a number from 0 to 3, as in [`thresh_dna`].
 #[derive(Clone, Copy, Debug)]

@@ -11,13 +11,11 @@ use std::sync::{Arc, OnceLock};
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Extent, Loaded, Spill, SpillCell};
 use thresh_rules::{Carrying, sort_key};
+use thresh_shuffle::{self as shuffle, Bucket, BucketLayout, Inbox, Record, Source, Word, sorted_by_hash};
 
 use crate::ids::IdRanges;
-use crate::outbox::sorted_by_hash;
 use crate::piece::Piece;
 use crate::sequence::Sequence;
-use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Record, Word};
-use crate::storage::Source;
 
 /// One node's contiguous range of the sorted sequences.
 #[derive(Clone)]
@@ -42,7 +40,7 @@ impl SortedSequences {
 
     /// Sorts and numbers the records that all nodes have sent by their [`bucket_hash`].
     pub fn of_inbox<const W: usize>(team: &Team, k: usize, inbox: Inbox) -> Result<Self> {
-        let layout = inbox.layout;
+        let layout = inbox.layout();
         let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
         let counts = team.all_gather(Vec::from_iter(chunks.iter().map(|chunk| chunk.count as u64)))?;
         let ids = IdRanges::new(team, layout, counts.into_iter().flatten());

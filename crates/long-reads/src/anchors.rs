@@ -2,13 +2,13 @@
 
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, together};
 use thresh_graph::{Contig, Contigs, Sequence, UnitigEnd, UnitigGraph};
 use thresh_rules::Coverage;
 use thresh_rules::long_reads::placing::{Hit, LONGEST_READ};
 use thresh_rules::long_reads::seeds::{self, ANCHOR_BASES, ANCHOR_SPACING};
 use thresh_rules::long_reads::{may_be_joined, may_have_copies};
 use thresh_rules::pairs::PairRules;
+use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, together};
 
 use crate::bases::{unpack, windows};
 use crate::reads::{ReadLists, list_of, place_of};

@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use thresh_exchange::{Result, Team};
 use thresh_graph::Sequence;
-use thresh_graph::shuffle::{Bucket, Compact, Record, RecordList};
+use thresh_shuffle::{Bucket, Compact, Record, RecordList};
 
 /// A long sequence is unpacked in windows of so many bases.
 const WINDOW_BASES: usize = 1 << 16;

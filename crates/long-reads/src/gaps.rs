@@ -7,12 +7,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{
-    Bucket, BucketLayout, Compact, Inbox, Outbox, Record, RecordList, Word, all_to_all, together,
-};
 use thresh_graph::{Sequence, UnitigEnd};
 use thresh_rules::long_reads::draft::{Draft, FLANK_BASES, Flank, Source};
 use thresh_rules::long_reads::joins::{self, Excerpt};
+use thresh_shuffle::{Bucket, BucketLayout, Compact, Inbox, Outbox, Record, RecordList, Word, all_to_all, together};
 
 use crate::bases::{load, received, store, unpack};
 use crate::joins::{Joins, Pieces};

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Compact, Inbox, Record, RecordList, all_to_all};
 use thresh_graph::{Contig, Contigs, IdRanges, UnitigEnd};
 use thresh_pairs::chains::{self, Labelled};
 use thresh_rules::long_reads::Survey;
@@ -11,6 +10,7 @@ use thresh_rules::long_reads::joins::{self, ASIDE_ROUNDS, Exit};
 use thresh_rules::long_reads::pieces::{self, Passage};
 use thresh_rules::long_reads::placing::Placement;
 use thresh_rules::pairs::PairRules;
+use thresh_shuffle::{Compact, Inbox, Record, RecordList, all_to_all};
 
 use crate::anchors::Anchors;
 use crate::bases::{load, received, store};

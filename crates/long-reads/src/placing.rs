@@ -1,10 +1,10 @@
 //! Makes chains of the hits, asks the contigs how many anchors each should have had, and places the reads.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Compact, Inbox, Record, RecordList, Word, all_to_all};
 use thresh_graph::{Contigs, Sequence, UnitigEnd};
 use thresh_rules::long_reads::Survey;
 use thresh_rules::long_reads::placing::{self, Chain, Expected, Extent, Read};
+use thresh_shuffle::{Compact, Inbox, Record, RecordList, Word, all_to_all};
 
 use crate::anchors::{Found, hit};
 use crate::bases::{load, received, store, unpack};

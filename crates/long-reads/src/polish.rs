@@ -2,10 +2,10 @@
 
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Bucket, BucketId, BucketLayout, Outbox, Record, RecordList, Word, all_to_all, total};
 use thresh_graph::{Sequence, UnitigGraph};
 use thresh_rules::long_reads::POLISHING_ROUNDS;
 use thresh_rules::long_reads::tiles::{Answer, Arm, LONGEST_ARM, Question, SEED_BASES, Tile, Tiling, Trie};
+use thresh_shuffle::{Bucket, BucketId, BucketLayout, Outbox, Record, RecordList, Word, all_to_all, total};
 
 use crate::bases::windows;
 use crate::gaps::{Drafts, Gap};

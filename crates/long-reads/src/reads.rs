@@ -2,10 +2,10 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::SequenceBuf;
-use thresh_graph::shuffle::{BucketId, BucketLayout, Record, RecordList, Word};
 use thresh_pool::Priority;
 use thresh_reads::PackedRead;
 use thresh_rules::long_reads::placing::{LONGEST_READ, SHORTEST_READ};
+use thresh_shuffle::{BucketId, BucketLayout, Record, RecordList, Word};
 
 /// A list is complete once it has so many words.
 const LIST_WORDS: usize = 16 << 10;

@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Compact, Inbox, Outbox, Record, RecordBuckets};
 use thresh_graph::{Bases, BasesBuf, PAGE_BASES, Sequence, SequenceBuf, UnitigEnd, page_ranges};
 use thresh_rules::format::Visit;
+use thresh_shuffle::{Compact, Inbox, Outbox, Record, RecordBuckets};
 
 /// What a contig is made of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -12,12 +12,12 @@ use std::ops::Range;
 
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Channel, Compact, Outbox, Record, Word, together};
 use thresh_graph::{Bases, BasesBuf, ContigList, Contigs, SequenceBuf, StoredContigs, UnitigEnd};
 use thresh_rules::Options;
 use thresh_rules::format::Visit;
 use thresh_rules::long_reads::draft::Fill;
 use thresh_rules::long_reads::spelling::{Figures, Piece, Spelling};
+use thresh_shuffle::{BucketLayout, Channel, Compact, Outbox, Record, Word, together};
 
 use crate::anchors::coverage;
 use crate::bases::received;

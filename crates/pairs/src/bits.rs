@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use thresh_graph::shuffle::Word;
+use thresh_shuffle::Word;
 
 /// The number of bits that every number up to `greatest` fits in.
 #[inline]

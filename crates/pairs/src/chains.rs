@@ -7,8 +7,8 @@
 //! Once few anchors have a pointer left, one node labels those in a single step.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all, through_one};
 use thresh_graph::{IdRanges, UnitigEnd, UnitigId};
+use thresh_shuffle::{Record, RecordList, Word, all_to_all, through_one};
 
 /// An anchor that is joined to another.
 pub struct Labelled {

@@ -6,9 +6,9 @@ use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 
-use thresh_graph::shuffle::Word;
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::{Extent, Spill};
+use thresh_shuffle::Word;
 
 /// The id of the first unitig, and a word for each end that says where its list lies. The lists follow, among some that have been
 /// replaced.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Post, Result, Sink, Team};
-use thresh_graph::shuffle::{RecordBuckets, Stage, Staging};
+use thresh_shuffle::{RecordBuckets, Stage, Staging};
 
 use crate::bits::{BitReader, BitWriter};
 

@@ -1,9 +1,9 @@
 //! What the evidence and the layout have in common: the graph, its rules, and the way to the owner of a unitig.
 
 use thresh_exchange::Result;
-use thresh_graph::shuffle::{Outbox, Record};
 use thresh_graph::{UnitigGraph, UnitigId};
 use thresh_rules::pairs::{Inserts, PairRules};
+use thresh_shuffle::{Outbox, Record};
 
 use crate::totals::Totals;
 

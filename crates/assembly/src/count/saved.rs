@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_graph::Fragments;
-use thresh_graph::shuffle::{Compact, Record, Word};
+use thresh_shuffle::{Compact, Record, Word};
 use thresh_table::{Plan, Shard, Tally};
 
 use super::placement::Inventory;

@@ -5,9 +5,9 @@
 
 use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordBuckets, Word};
 use thresh_pool::Reservation;
 use thresh_rules::piles::Piling;
+use thresh_shuffle::{Record, RecordBuckets, Word};
 
 use super::marks::Entry;
 

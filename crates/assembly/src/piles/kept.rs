@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_exchange::Result;
-use thresh_graph::shuffle::Inbox;
 use thresh_pool::Cache;
+use thresh_shuffle::Inbox;
 
 use super::marks::Marks;
 use crate::context::Context;

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use thresh_dna::{Instructions, Stretches, prefetch, reverse_complement_word};
-use thresh_graph::shuffle::counts_to_starts;
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, LONGEST_ARM, MARK_LENGTH, MARK_REACH, fingerprint};
+use thresh_shuffle::counts_to_starts;
 
 use super::least::{ROWS, find_least};
 

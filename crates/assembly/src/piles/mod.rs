@@ -18,9 +18,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_dna::{Instructions, LETTERS, Stretches, mix};
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, together};
 use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, MARK_LENGTH, MARK_REACH, PiledRead, Piling, bases_of, fingerprint};
+use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, together};
 
 use self::counter::{Answer, Counter, write_list};
 pub(crate) use self::kept::KeptMarks;

@@ -15,12 +15,12 @@ use thresh_dna::Kmer;
 use thresh_exchange::Result;
 use thresh_rules::pairs::{Bubble, PairRules};
 use thresh_rules::{Coverage, sort_key};
+use thresh_shuffle::{Bucket, Outbox, Record, Word};
 
 use super::end::{BASE, ENTERS};
 use super::junction_table::JunctionTable;
 use super::message::{EndId, Verdict};
 use crate::piece::{HAS_ALLELES, SET_ASIDE};
-use crate::shuffle::{Bucket, Outbox, Record, Word};
 
 /// Describes a fork to the table of its arms' far ends.
 struct Description<const W: usize> {

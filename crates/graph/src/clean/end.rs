@@ -3,12 +3,12 @@
 use bytemuck::{Pod, Zeroable};
 use thresh_dna::Kmer;
 use thresh_exchange::Result;
+use thresh_shuffle::{BucketId, Compact, Outbox, Record, Word};
 
 use super::message::{Address, Edge, EndId, Path};
 use crate::junction::JunctionSide;
 use crate::piece::{Counts, Piece};
 use crate::sequence::gc_bases_in;
-use crate::shuffle::{BucketId, Compact, Outbox, Record, Word};
 
 /// The lowest two bits of an end's flags are the first base of the unitig beyond the junction.
 pub(super) const BASE: u8 = 3;

@@ -6,13 +6,12 @@ use std::ops::Range;
 use thresh_dna::Kmer;
 use thresh_rules::pairs::DepthSurvey;
 use thresh_rules::{CAUTIOUS_PASSES, Coverage, EndKind, Rules};
+use thresh_shuffle::{Bucket, BucketId, Record, Word, sorted_by_hash};
 
 use super::end::{CYCLE, ENTERS, End, FIRST, GONE};
 use super::message::{Address, Edge, EndId, FarKind, KINDS, Verdict, code_of};
 use super::passage::{Offer, Passage};
-use crate::outbox::sorted_by_hash;
 use crate::piece::{DELETED, SET_ASIDE};
-use crate::shuffle::{Bucket, BucketId, Record, Word};
 
 const EMPTY_SLOT: u32 = u32::MAX;
 

@@ -5,9 +5,9 @@ use std::ops::Add;
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 use thresh_rules::{Coverage, EndKind};
+use thresh_shuffle::{BucketId, Record, Word};
 
 use crate::piece::Counts;
-use crate::shuffle::{BucketId, Record, Word};
 
 /// An end of one of the unitigs that the graph had before it was cleaned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable, Serialize, Deserialize)]

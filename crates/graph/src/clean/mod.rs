@@ -25,6 +25,7 @@ use thresh_exchange::{Result, Team};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::Rules;
 use thresh_rules::pairs::{DepthSurvey, PairRules};
+use thresh_shuffle::{self as shuffle, BucketLayout, Record, RecordBuckets, RecordList};
 
 use self::junction_table::JunctionTable;
 use self::message::Verdict;
@@ -35,7 +36,6 @@ use crate::graph::{UnitigGraph, survey};
 use crate::join::Unitigs;
 use crate::kept::KeptList;
 use crate::piece::{DELETED, Piece, SET_ASIDE};
-use crate::shuffle::{self, BucketLayout, Record, RecordBuckets, RecordList};
 use crate::sorted::{SortedSequences, bucket_hash};
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning

@@ -10,11 +10,11 @@
 use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_rules::{CAUTIOUS_PASSES, MOST_CLEANING_PASSES, Rules};
+use thresh_shuffle::{self as shuffle, BucketLayout, Channel, Compact, Inbox, Record, RecordBuckets, Word};
 
 use super::Junctions;
 use super::junction_table::Outcome;
 use super::passage::{self, Passage};
-use crate::shuffle::{self, BucketLayout, Channel, Compact, Inbox, Record, RecordBuckets, Word};
 
 /// The words that a step sends at most for each suspect, and for each word of kinds that has come.
 const WORDS_PER_SUSPECT: u64 = 16;

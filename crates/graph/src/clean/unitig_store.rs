@@ -2,12 +2,11 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_pool::Priority;
+use thresh_shuffle::{Bucket, BucketId, Outbox, Record, RecordList, Source, Word};
 
 use super::end::End;
 use super::message::{EndId, Verdict};
 use crate::piece::{self, Piece};
-use crate::shuffle::{Bucket, BucketId, Outbox, Record, RecordList, Word};
-use crate::storage::Source;
 
 /// The unitigs of one bucket, as they were before cleaning.
 pub(super) struct UnitigStore(RecordList);

@@ -9,10 +9,9 @@ use std::sync::Arc;
 
 use thresh_exchange::Result;
 use thresh_pool::Pool;
+use thresh_shuffle::{Record, RecordList, Word};
 
-use crate::record::{Record, Word};
 use crate::sequence::{Sequence, SequenceBuf};
-use crate::storage::RecordList;
 
 /// The bases in a page. A sequence that fills one is *long*.
 pub const PAGE_BASES: usize = 1 << 19;

@@ -6,6 +6,7 @@
 use thresh_exchange::{Result, Team};
 use thresh_rules::Options;
 use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader, lower};
+use thresh_shuffle::{Record, RecordList, all_to_all};
 
 use super::list::Contig;
 use super::shelf::{SentPages, Shelf};
@@ -13,7 +14,6 @@ use super::sorted::Contigs;
 use super::text::{Flush, Text, write_letters};
 use crate::UnitigEnd;
 use crate::graph::UnitigGraph;
-use crate::shuffle::{Record, RecordList, all_to_all};
 
 impl<'a> Text<'a> {
     /// The text of `graph.gfa`. Unless the contigs are plain unitigs, each of them is written as a path.

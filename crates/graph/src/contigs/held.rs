@@ -9,10 +9,10 @@
 
 use thresh_exchange::Result;
 use thresh_rules::LEAST_HELD_KMERS;
+use thresh_shuffle::{Bucket, BucketId, Outbox, Record, Word};
 
 use super::list::{Contig, StoredContigs};
 use super::runs::{Cutter, Kind, Run, Source};
-use crate::shuffle::{Bucket, BucketId, Outbox, Record, Word};
 
 /// Asks whether a sequence is held.
 #[derive(Clone, Copy)]

@@ -7,12 +7,11 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::alternates::{KEY_BASES, Origin};
 use thresh_rules::format::{SequenceHeader, Visit};
 use thresh_rules::sort_key;
+use thresh_shuffle::{Record, RecordList, Word, take_words};
 
 use super::bases::{Bases, BasesBuf};
 use super::shelf::Shelf;
-use crate::record::{Record, Word, take_words};
 use crate::sequence::{Sequence, SequenceBuf};
-use crate::storage::RecordList;
 
 const NO_PAGES: &str = "only a page can fail to be read";
 
@@ -91,42 +90,6 @@ impl<'a> Contig<'a> {
         let origins = [2, 4].map(|bit| (head & bit != 0).then(|| Origin::take(words)));
         let lower_case = if head & 8 != 0 { Record::take(words) } else { &[][..] };
         Self { sequence, k, total_count, is_circular: head & 1 != 0, visits, lower_case, origins }
-    }
-}
-
-impl Record<'_> for Visit {
-    fn write(&self, out: &mut Vec<Word>) {
-        assert!(self.start + self.len <= u32::MAX as usize, "a contig is shorter than 4 Gb");
-        [2 * self.unitig + u64::from(self.is_reversed), (self.start << 32 | self.len) as u64].write(out);
-    }
-
-    fn take(words: &mut &[Word]) -> Self {
-        let [strand, place] = Record::take(words);
-        let (start, len) = ((place >> 32) as usize, place as u32 as usize);
-        Self { start, len, unitig: strand / 2, is_reversed: strand % 2 == 1 }
-    }
-}
-
-/// A stretch of a contig.
-impl Record<'_> for Range<usize> {
-    fn write(&self, out: &mut Vec<Word>) {
-        ((self.start << 32 | self.end) as u64).write(out);
-    }
-
-    fn take(words: &mut &[Word]) -> Self {
-        let word = u64::take(words);
-        (word >> 32) as usize..word as u32 as usize
-    }
-}
-
-impl Record<'_> for Origin {
-    fn write(&self, out: &mut Vec<Word>) {
-        (self.end, self.gap as u64).write(out);
-    }
-
-    fn take(words: &mut &[Word]) -> Self {
-        let (end, gap): (_, u64) = Record::take(words);
-        Self { end, gap: gap as i32 }
     }
 }
 

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use thresh_dna::{Instructions, prefetch};
 use thresh_exchange::Result;
 use thresh_pool::{Pool, Priority};
+use thresh_shuffle::{Bucket, Outbox, Record, Word};
 
 use super::held::Question;
 use super::missing::Missing;
 use super::runs::{Kind, Run};
 use crate::checksum::{KmerChecksum, for_each_digest};
-use crate::shuffle::{Bucket, Outbox, Record, Word};
 
 /// A bucket seeks so many k-mers at a time without asking the pool. Only that of a very frequent minimizer has more.
 const OWN_KMERS: usize = 1 << 17;

@@ -5,13 +5,13 @@ use std::ops::Range;
 use thresh_dna::Instructions;
 use thresh_exchange::{Result, Team};
 use thresh_rules::alternates::stretches;
+use thresh_shuffle::{Bucket, Record, Word};
 
 use super::list::{ContigList, StoredContigs};
 use crate::checksum::KmerChecksum;
 use crate::kept::KeptList;
 use crate::piece::Piece;
 use crate::sequence::SequenceBuf;
-use crate::shuffle::{Bucket, Record, Word};
 
 /// Some k-mers of one run, numbered among all those of their list.
 pub(super) struct Missing(pub Range<usize>);

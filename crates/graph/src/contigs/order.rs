@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_rules::sort_key;
+use thresh_shuffle::{BucketLayout, Channel, Inbox, RecordList, together};
 
 use super::bases::PAGE_BASES;
 use super::list::{Contig, StoredContigs};
@@ -18,7 +19,6 @@ use super::shelf::{SentPages, Shelf};
 use super::sorted::{Chunks, Contigs};
 use crate::checksum::KmerChecksum;
 use crate::ids::IdRanges;
-use crate::shuffle::{BucketLayout, Channel, Inbox, RecordList, together};
 use crate::sorted::bucket_hash;
 
 /// Each length below this is a class of its own. Very many contigs can have one such length, as alleles do.

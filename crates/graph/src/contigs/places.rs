@@ -9,9 +9,9 @@ use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_rules::alternates::{Location, Origin};
 use thresh_rules::format::Place;
+use thresh_shuffle::{BucketLayout, Record, RecordList, Word, all_to_all};
 
 use super::sorted::Contigs;
-use crate::shuffle::{BucketLayout, Record, RecordList, Word, all_to_all};
 
 enum Note {
     Visited(Location),
@@ -37,18 +37,6 @@ impl Record<'_> for Note {
         }
         let (_, end, origin): (u64, u64, _) = Record::take(words);
         Self::Faced { alternate: end / 2, side: end % 2, origin }
-    }
-}
-
-/// Its first word is never zero.
-impl Record<'_> for Location {
-    fn write(&self, out: &mut Vec<Word>) {
-        (self.contig_len as u64, self.contig, self.visit).write(out);
-    }
-
-    fn take(words: &mut &[Word]) -> Self {
-        let (contig_len, contig, visit): (u64, _, _) = Record::take(words);
-        Self { contig, contig_len: contig_len as usize, visit }
     }
 }
 

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use thresh_dna::{Instructions, mix, reverse_complement_word};
 use thresh_exchange::Result;
+use thresh_shuffle::{BucketId, Outbox, Record, Word};
 
 use crate::sequence::Sequence;
-use crate::shuffle::{BucketId, Outbox, Record, Word};
 
 /// A long minimizer is seldom frequent, and a short one gives long runs.
 const LONGEST_MINIMIZER: usize = 25;
@@ -177,7 +177,7 @@ mod tests {
 
     use super::*;
     use crate::SequenceBuf;
-    use crate::shuffle::within_node;
+    use thresh_shuffle::within_node;
 
     #[test]
     fn each_kmer_is_in_one_run_whose_hash_it_has_alone_and_on_either_strand() {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
+use thresh_shuffle::{BucketLayout, Record, RecordList, Word};
 
 use super::Sequences;
 use super::bases::{Bases, Pages};
@@ -16,7 +17,6 @@ use super::shelf::Shelf;
 use super::sorted::{Chunks, Contigs};
 use crate::checksum::KmerChecksum;
 use crate::ids::IdRanges;
-use crate::shuffle::{BucketLayout, Record, RecordList, Word};
 
 /// A piece begins with the name of its sequence and the number of its page, or else with this.
 const RECORDS: [u64; 2] = [u64::MAX, 0];

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_rules::format::Visit;
+use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, all_to_all, together};
 
 use super::list::{Contig, StoredContigs};
 use super::matching::{Outboxes, match_bucket};
@@ -27,7 +28,6 @@ use crate::checksum::KmerChecksum;
 use crate::graph::UnitigGraph;
 use crate::kept::KeptList;
 use crate::piece::Piece;
-use crate::shuffle::{BucketLayout, Inbox, Outbox, Record, all_to_all, together};
 
 /// Adds the alternates that are needed for all k-mers of the graph and of its kept unitigs to be written.
 ///

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
+use thresh_shuffle::{BucketId, BucketLayout, Outbox, Record, Word, all_to_all};
 
 use super::bases::{Bases, PAGE_BASES, Pages, page_of};
 use crate::sequence::Sequence;
-use crate::shuffle::{BucketId, BucketLayout, Outbox, Record, Word, all_to_all};
 
 /// So many threads of a node can receive pages at once.
 const BUCKETS: usize = 64;

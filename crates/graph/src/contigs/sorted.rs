@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use thresh_exchange::Result;
+use thresh_shuffle::RecordList;
 
 use super::bases::Bases;
 use super::list::Contig;
 use super::shelf::Shelf;
 use crate::graph::UnitigBucket;
 use crate::ids::IdRanges;
-use crate::shuffle::RecordList;
 use crate::sorted::SortedSequences;
 
 /// One node's contiguous range of the sorted contigs or alternates. Each is named by its position in the order.

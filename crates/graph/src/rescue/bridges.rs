@@ -10,13 +10,13 @@
 
 use thresh_dna::Solid;
 use thresh_exchange::{Result, Team};
+use thresh_shuffle::{Bucket, Outbox, Record, Word};
 
 use super::kmer_table::KmerTable;
 use super::leg::{Kind, Leg, extended};
 use crate::compact::Compactor;
 use crate::fragments::Fragments;
 use crate::piece::{self, Piece};
-use crate::shuffle::{Bucket, Outbox, Record, Word};
 
 /// Sends the runs of a walk that has become a bridge.
 pub(super) fn send<const W: usize>(

@@ -3,10 +3,9 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, mix};
 use thresh_exchange::Result;
+use thresh_shuffle::{Compact, Outbox, Record, Word};
 
 use super::kmer_table::KmerTable;
-use crate::record::Compact;
-use crate::shuffle::{Outbox, Record, Word};
 
 /// One k-mer that a walk has taken. From its lowest bit it holds the last base, whether the junction after the k-mer is
 /// in another partition than the one before, and the count. That is usually sent as one byte.

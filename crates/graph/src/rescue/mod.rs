@@ -19,16 +19,14 @@ mod leg;
 use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
 use thresh_rules::{RescueStep, Rules};
+use thresh_shuffle::{Bucket, Outbox, Record, RecordBuckets, Source, sorted_by_hash};
 
 pub use self::kmer_table::{KmerTable, Lookup};
 use self::leg::{Kind, Leg, Step, extended};
 use crate::checksum::KmerChecksum;
 use crate::glue::Companion;
 use crate::junction::JunctionSide;
-use crate::outbox::sorted_by_hash;
 use crate::piece::Piece;
-use crate::shuffle::{Bucket, Outbox, Record, RecordBuckets};
-use crate::storage::Source;
 
 /// How many partitions ahead of the walks the table is asked to prefetch.
 const PREFETCHED_PARTITIONS: usize = 4;

@@ -3,10 +3,10 @@
 use fastrand::Rng;
 use thresh_dna::with_width;
 use thresh_exchange::Team;
-use thresh_graph::shuffle::all_to_all;
 use thresh_graph::{Sequence, UnitigEnd, UnitigGraph};
 use thresh_reference::{End, Reads};
 use thresh_rules::Rules;
+use thresh_shuffle::all_to_all;
 
 use crate::contigs::{options, sequence};
 use crate::hostile::{KS, hostile_read, random_letters};

@@ -9,12 +9,12 @@
 use std::hint::select_unpredictable;
 
 use thresh_dna::Instructions;
-use thresh_graph::shuffle::Word;
 use thresh_graph::{Sequence, SequenceBuf};
 use thresh_rules::pairs::consensus::{
     CONTEXT, Call, Caller, Consensus, MOST_MISMATCHES, MOST_READS, ReadCounts, SEED, Stop, is_periodic, may_place,
 };
 use thresh_rules::pairs::{Inserts, LONGEST_READ};
+use thresh_shuffle::Word;
 
 use super::extensions::Extension;
 use super::pileup::{PackedConsensus, Pileup};

@@ -1,11 +1,11 @@
 //! Extends the ends of the anchors on the nodes that own them, and finds the paths of the extensions.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{UnitigBucket, UnitigEnd};
 use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
 use thresh_rules::pairs::consensus::Stop;
+use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
 use super::consensus::Extender;
 use super::extensions::{Extension, extended};

@@ -1,9 +1,9 @@
 //! The records in which the extension of an end and its path are kept, saved and sent.
 
-use thresh_graph::shuffle::{Record, Word};
 use thresh_graph::{Sequence, SequenceBuf, UnitigEnd};
 use thresh_rules::pairs::consensus::{ReadCounts, Stop};
 use thresh_rules::pairs::{Hit, MOST_HITS, Position};
+use thresh_shuffle::{Record, Word};
 
 use crate::bits::lowest;
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Inbox, Outbox, Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd};
 use thresh_rules::Coverage;
 use thresh_rules::pairs::consensus::CONTEXT;
+use thresh_shuffle::{Inbox, Outbox, Record, RecordList, Word, all_to_all};
 
 use super::consensus::Extender;
 use super::extensions::NewExtension;

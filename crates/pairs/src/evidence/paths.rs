@@ -5,9 +5,9 @@
 use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{SequenceBuf, UnitigBucket};
 use thresh_pool::{Priority, SpillCell};
+use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
 use super::extend::{Changes, Evidence};
 use super::extensions::{Extension, NewExtension, Path};

@@ -3,9 +3,9 @@
 use std::io;
 use std::ops::Range;
 
-use thresh_graph::shuffle::{Record, Stage, Word};
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_rules::pairs::{Inserts, LONGEST_READ};
+use thresh_shuffle::{Record, Stage, Word};
 
 use crate::bits::{BLOCK_WORDS, BitReader, BitWriter, width_of};
 use crate::setting::{END_BITS, place_of};

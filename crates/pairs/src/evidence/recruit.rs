@@ -9,10 +9,10 @@ use std::sync::{Arc, OnceLock};
 
 use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordBuckets, RecordList, Stage, Word, counts_to_starts};
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::{Recruit, Signature};
+use thresh_shuffle::{Record, RecordBuckets, RecordList, Stage, Word, counts_to_starts};
 
 use super::read::{Header, Read};
 use super::wanted::WantedEnds;

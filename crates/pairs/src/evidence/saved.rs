@@ -7,8 +7,8 @@ use std::io;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigEnd;
-use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
 use thresh_rules::pairs::MOST_LATER_EXTENSIONS;
+use thresh_shuffle::{BucketLayout, Record, Word, all_to_all};
 
 use super::extend::{Changes, Evidence};
 use super::extensions::extended;

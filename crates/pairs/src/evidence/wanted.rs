@@ -1,9 +1,9 @@
 //! Tells every node which ends need their reads, when a team goes on from the work of an earlier one.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
 use thresh_graph::{UnitigEnd, UnitigGraph};
 use thresh_pool::{Priority, Reservation};
+use thresh_shuffle::{BucketLayout, Record, Word, all_to_all};
 
 const ENDS_PER_WORD: u64 = u64::BITS as u64;
 

@@ -4,10 +4,10 @@
 //! step over it from then on. A source sends only what differs from what it has sent before.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Inbox, Outbox, Record, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd, UnitigId};
 use thresh_pool::{Loaded, SpillCell};
 use thresh_rules::pairs::{BothSides, Role, Verdict};
+use thresh_shuffle::{Inbox, Outbox, Record, Word, all_to_all};
 
 use super::anchors::{Anchor, Connected, Sides};
 use super::connections::{self, Link, links};

@@ -1,8 +1,8 @@
 //! The record of a connection, and how an end's list of them is changed.
 
-use thresh_graph::shuffle::{Bucket, Record, Word, counts_to_starts};
 use thresh_graph::{Sequence, UnitigEnd, UnitigId};
 use thresh_rules::pairs::{Connection, Depth, Position};
+use thresh_shuffle::{Bucket, Record, Word, counts_to_starts};
 
 use crate::end_lists::EndLists;
 

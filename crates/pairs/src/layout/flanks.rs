@@ -1,9 +1,9 @@
 //! Gives each arm of a fork the first bases of what lies beyond that. See [`FLANK_BASES`].
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd, UnitigGraph};
 use thresh_rules::pairs::FLANK_BASES;
+use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
 /// The flanks that were sent to the unitigs of one bucket, each with the end that it follows, in the order of those.
 pub(super) struct Flanks<'a>(Vec<(UnitigEnd, Sequence<'a>)>);

@@ -1,11 +1,11 @@
 //! Lets each end make its offer, and joins the ends whose offers are mutual.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Outbox, Record, Word, all_to_all};
 use thresh_graph::{Sequence, SequenceBuf, UnitigEnd};
 use thresh_pool::SpillCell;
 use thresh_rules::alternates::Origin;
 use thresh_rules::pairs::{ConnectedEnd, ROUTING_HOPS, Role, first_to_each};
+use thresh_shuffle::{Outbox, Record, Word, all_to_all};
 
 use super::anchors::{Anchor, Sides};
 use super::connect::Layout;

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd};
 use thresh_rules::pairs::loops::{Approach, joins_through_repeat};
 use thresh_rules::pairs::{Depth, Role};
+use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
 use super::join::{Join, Joins, Outcome};
 use crate::chains::Labelled;

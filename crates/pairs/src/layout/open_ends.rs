@@ -3,10 +3,10 @@
 //! An end that has the same anchors behind it as in the pass before would get the same extension again, so it is left out.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Outbox, Record, RecordBuckets, RecordList, Word, all_to_all, together};
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::{ConnectedEnd, MOST_ANCHORS_BEHIND, Role, is_worth_extending_again};
+use thresh_shuffle::{Outbox, Record, RecordBuckets, RecordList, Word, all_to_all, together};
 
 use super::anchors::Sides;
 use super::connect::Layout;

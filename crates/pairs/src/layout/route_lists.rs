@@ -3,8 +3,8 @@
 //! The list of an end has an [`Entry`] for the route that it has told last, and then one for each of its neighbours, in order.
 
 use thresh_graph::UnitigEnd;
-use thresh_graph::shuffle::Word;
 use thresh_rules::pairs::{Route, TOLD_ANCHORS};
+use thresh_shuffle::Word;
 
 use crate::end_lists::EndLists;
 

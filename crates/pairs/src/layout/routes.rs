@@ -2,9 +2,9 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigEnd;
-use thresh_graph::shuffle::{Bucket, Outbox, Record, Word, all_to_all};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::{ConnectedEnd, Role, Route, TOLD_ANCHORS, first_to_each};
+use thresh_shuffle::{Bucket, Outbox, Record, Word, all_to_all};
 
 use super::anchors::{Connected, Sides};
 use super::connect::Layout;

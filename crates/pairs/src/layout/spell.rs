@@ -10,12 +10,12 @@ use std::ops::Add;
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{ContigList, Sequence, SequenceBuf, StoredContigs, Unitig, UnitigEnd, UnitigId};
 use thresh_rules::Coverage;
 use thresh_rules::alternates::Origin;
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::{PairRules, Role};
+use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
 use super::anchors::Anchor;
 use super::flanks::Flanks;

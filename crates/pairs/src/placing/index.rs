@@ -12,11 +12,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Word, all_to_all};
 use thresh_graph::{Contigs, IdRanges, Unitig, UnitigGraph};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::mate_pairs::SeedRules;
 use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position};
+use thresh_shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Word, all_to_all};
 
 use super::entries::{Entries, EntryFormat};
 use super::homes::{Homes, IndexMemo, Shape, Tables};

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigGraph;
-use thresh_graph::shuffle::{Record, all_to_all};
 use thresh_rules::pairs::{CoarseSample, InsertSample};
+use thresh_shuffle::{Record, all_to_all};
 
 use super::reads::{Batches, PlacedReads};
 use super::short_mates::ShortMate;

@@ -1,8 +1,8 @@
 //! Collects indexed k-mers of many short sequences, so that their fingerprints can be computed side by side.
 
 use thresh_graph::Sequence;
-use thresh_graph::shuffle::Word;
 use thresh_rules::pairs::{PROBE_SPACING, middle_start};
+use thresh_shuffle::Word;
 
 use super::fingerprints::{PADDING, Question, append_questions};
 use super::syncmers::{GROUP_KMERS, mark_indexed};

@@ -6,11 +6,11 @@
 use parking_lot::Mutex;
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word};
 use thresh_graph::{Contigs, UnitigEnd};
 use thresh_reads::Batch;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
 use thresh_rules::pairs::{Depth, PairRules};
+use thresh_shuffle::{Record, RecordList, Word};
 
 use super::index::{AnchorIndex, Demand};
 use super::reads::Batches;

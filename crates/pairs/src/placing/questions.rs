@@ -14,9 +14,9 @@ use std::sync::Arc;
 
 use thresh_dna::Instructions;
 use thresh_exchange::Result;
-use thresh_graph::shuffle::{BucketId, Record, Word};
 use thresh_pool::{Pool, SpillCell};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
+use thresh_shuffle::{BucketId, Record, Word};
 
 use super::fingerprints::Question;
 use super::table::ABSENT;

@@ -13,11 +13,11 @@ use bytemuck::{cast, cast_slice};
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Compact, Record, RecordList, Word};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::Batch;
 use thresh_rules::library::ReadLengths;
 use thresh_rules::pairs::{InsertSample, PairRules, Placement, Position, Room, needs_last_kmer};
+use thresh_shuffle::{Compact, Record, RecordList, Word};
 
 use super::fingerprints::Question;
 use super::index::{Demand, LazyIndex};

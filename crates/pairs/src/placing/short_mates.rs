@@ -1,9 +1,9 @@
 //! A mate that is too short to be placed, as it is sent to the owner of its read's anchor.
 
 use thresh_dna::reverse_complement_word;
-use thresh_graph::shuffle::{Record, Word};
 use thresh_graph::{Sequence, UnitigEnd};
 use thresh_rules::pairs::{Room, SHORT_MATE_SEED};
+use thresh_shuffle::{Record, Word};
 
 use crate::bits::lowest;
 

@@ -13,9 +13,9 @@ use std::io;
 
 use thresh_dna::{Instructions, prefetch};
 use thresh_exchange::Result;
-use thresh_graph::shuffle::{Record, RecordBuckets, Word};
 use thresh_pool::{Extent, Pages, Spill};
 use thresh_rules::pairs::FINGERPRINT_BITS;
+use thresh_shuffle::{Record, RecordBuckets, Word};
 
 use crate::bits::lowest;
 

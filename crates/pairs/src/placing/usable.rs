@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use thresh_dna::reverse_complement_word;
-use thresh_graph::shuffle::Word;
 use thresh_reads::Batch;
 use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SHORT_MATE_SEED, SIGNATURE_BASES, middle_start};
+use thresh_shuffle::Word;
 
 use super::fingerprints::{Question, append_questions};
 use super::syncmers::{GROUP_KMERS, mark_indexed};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, all_to_all};
 use thresh_graph::{IdRanges, UnitigEnd};
 use thresh_rules::pairs::scaffolds::{Gap, ScaffoldRules};
+use thresh_shuffle::{Record, RecordList, all_to_all};
 
 use super::spans::Spans;
 

@@ -9,10 +9,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Stage, Word, all_to_all, total};
 use thresh_graph::{Contig, Contigs, IdRanges, UnitigEnd, UnitigId};
 use thresh_rules::alternates::Location;
 use thresh_rules::pairs::scaffolds::{ContigReach, Reach, ScaffoldRules, Span, span_key};
+use thresh_shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Stage, Word, all_to_all, total};
 
 use crate::bits::{BitReader, width_of};
 use crate::packed::{Streams, all_to_all_packed};

@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
 use thresh_graph::{Bases, BasesBuf, ContigList, Contigs, SentPages, SequenceBuf, Shelf, StoredContigs, UnitigEnd};
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::scaffolds::{Gap, SEARCHED_BASES, ScaffoldRules};
+use thresh_shuffle::{BucketLayout, Record, Word, all_to_all};
 
 use super::gaps::Gaps;
 use crate::chains::{self, Labelled};

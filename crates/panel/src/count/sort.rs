@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use thresh_assembly::{Context, KmerList};
 use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{self, Bucket, BucketId, BucketLayout, Inbox, counts_to_starts};
+use thresh_shuffle::{self as shuffle, Bucket, BucketId, BucketLayout, Inbox, counts_to_starts};
 
 use crate::Pieces;
 use crate::key::Key;

@@ -1,15 +1,12 @@
 //! The flat form in which values are sent between nodes and kept in buckets.
 
+mod of_rules;
+
 use std::marker::PhantomData;
+use std::ops::Range;
 
 use serde::{Serialize, de::DeserializeOwned};
 use thresh_dna::Kmer;
-use thresh_rules::Coverage;
-
-/// The bits of a word that hold the number of k-mers of a [`Coverage`].
-const KMERS_BITS: u32 = 16;
-/// Those that hold its balanced count. The rest is for its total count.
-const BALANCED_BITS: u32 = 19;
 
 /// Eight little-endian bytes. Records are made of these rather than of `u64`s, so that they can be read in place from
 /// a message that is not aligned in memory.
@@ -52,7 +49,7 @@ impl<'a, R: Record<'a>> Iterator for Records<'a, R> {
 
 /// Splits the first `count` words off a record that is being read.
 #[inline]
-pub(crate) fn take_words<'a>(words: &mut &'a [Word], count: usize) -> &'a [Word] {
+pub fn take_words<'a>(words: &mut &'a [Word], count: usize) -> &'a [Word] {
     words.split_off(..count).expect("a record is never cut short")
 }
 
@@ -93,42 +90,15 @@ impl<const W: usize> Record<'_> for Kmer<W> {
     }
 }
 
-/// A coverage takes one word. If one of its numbers does not fit, that word is zero, and the three follow in a word each.
-impl Record<'_> for Coverage {
-    #[inline]
+/// A stretch of a sequence.
+impl Record<'_> for Range<usize> {
     fn write(&self, out: &mut Vec<Word>) {
-        let (marked_kmers, balanced) = (
-            self.kmers << 3
-                | u64::from(self.is_lopsided) << 2
-                | u64::from(self.is_carried) << 1
-                | u64::from(self.has_alleles),
-            u64::from(self.balanced_count),
-        );
-        let counts_fit = balanced >> BALANCED_BITS == 0 && self.total_count >> (64 - KMERS_BITS - BALANCED_BITS) == 0;
-        if (1..1 << KMERS_BITS).contains(&marked_kmers) && counts_fit {
-            ((self.total_count << BALANCED_BITS | balanced) << KMERS_BITS | marked_kmers).write(out);
-        } else {
-            [0, marked_kmers, balanced, self.total_count].write(out);
-        }
+        ((self.start << 32 | self.end) as u64).write(out);
     }
 
-    #[inline]
     fn take(words: &mut &[Word]) -> Self {
-        let [marked_kmers, balanced, total_count] = match u64::take(words) {
-            0 => Record::take(words),
-            all => {
-                let counts = all >> KMERS_BITS;
-                [all & ((1 << KMERS_BITS) - 1), counts & ((1 << BALANCED_BITS) - 1), counts >> BALANCED_BITS]
-            }
-        };
-        Self {
-            kmers: marked_kmers >> 3,
-            is_lopsided: marked_kmers & 4 != 0,
-            is_carried: marked_kmers & 2 != 0,
-            total_count,
-            balanced_count: balanced as u32,
-            has_alleles: marked_kmers & 1 == 1,
-        }
+        let word = u64::take(words);
+        (word >> 32) as usize..word as u32 as usize
     }
 }
 

@@ -14,6 +14,7 @@ use thresh_dna::prefetch;
 use thresh_exchange::{Result, Shares, Sink};
 
 use crate::record::{Record, Word};
+use crate::sorting::counts_to_starts;
 use crate::staging::Staging;
 
 /// A thread sorts and sends its records when they fill this many words.
@@ -81,7 +82,7 @@ impl<'a> Outbox<'a> {
 
     /// Sends a record to that one of a node's buckets which a hash picks.
     #[inline]
-    pub(crate) fn send_to_node<'r>(&mut self, rank: usize, hash: u64, record: &impl Record<'r>) -> Result<()> {
+    pub fn send_to_node<'r>(&mut self, rank: usize, hash: u64, record: &impl Record<'r>) -> Result<()> {
         self.send_to(rank as u32, hash as u32 % self.buckets_per_node, |out| record.write(out))
     }
 
@@ -161,33 +162,6 @@ fn copy_record(words: &[Word], address: &Address, out: &mut Vec<u8>) {
     }
 }
 
-/// The middle step of a counting sort: replaces the size of each group with the place where it starts, and gives their sum.
-#[inline]
-pub fn counts_to_starts(counts: &mut [usize]) -> usize {
-    counts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start))
-}
-
-/// Sorts items by a uniformly distributed hash, in a few steps for each.
-pub(crate) fn sorted_by_hash<T: Copy>(items: Vec<T>, hash: impl Fn(&T) -> u64) -> Vec<T> {
-    let group = |item: &T| (((hash(item) >> 32) * items.len() as u64) >> 32) as usize;
-    let (mut places, mut sorted) = (vec![0; items.len()], items.clone());
-    items.iter().for_each(|item| places[group(item)] += 1);
-    counts_to_starts(&mut places);
-    for item in &items {
-        let place = &mut places[group(item)];
-        sorted[*place] = *item;
-        *place += 1;
-    }
-    // A group has about one hash, so few items still have to move.
-    for mut at in 1..sorted.len() {
-        while at > 0 && hash(&sorted[at - 1]) > hash(&sorted[at]) {
-            sorted.swap(at - 1, at);
-            at -= 1;
-        }
-    }
-    sorted
-}
-
 /// Sorts addresses by a key that is less than `keys`. Those with equal keys keep their order.
 fn counting_sort(unsorted: &[Address], sorted: &mut Vec<Address>, keys: usize, key: impl Fn(&Address) -> u32) {
     let mut places = vec![0; keys];
@@ -227,16 +201,6 @@ mod tests {
 
     use super::*;
     use crate::storage::RecordBuckets;
-
-    #[test]
-    fn items_are_sorted_by_their_hashes() {
-        for count in [0, 1, 2, 1000] {
-            let mut items = Vec::from_iter((0..count).map(|at| (mix(at % 700), at)));
-            let sorted = sorted_by_hash(items.clone(), |item| item.0);
-            items.sort_unstable();
-            assert_eq!(sorted, items);
-        }
-    }
 
     /// The graph of a 16 Gb genome has some hundreds of thousands of buckets.
     #[test]

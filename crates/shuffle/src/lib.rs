@@ -6,12 +6,12 @@
 //! that does not depend on order.
 //!
 //! To send a record to the node and bucket that hold a unitig, use the layout and the bucket ids of the graph's
-//! [`IdRanges`](crate::IdRanges). To bring equal keys together, send them by hash:
+//! `IdRanges`. To bring equal keys together, send them by hash:
 //!
 //! ```
 //! use thresh_dna::mix;
 //! use thresh_exchange::Team;
-//! use thresh_graph::shuffle::{BucketLayout, all_to_all};
+//! use thresh_shuffle::{BucketLayout, all_to_all};
 //!
 //! let sums = Team::run_in_memory(3, 2, |team| {
 //!     let layout = BucketLayout::for_words(team, 3 * 100 * 2);
@@ -28,6 +28,14 @@
 //! Many shuffles move almost nothing. If the layout says so, they use the team's light exchange, which costs no more
 //! than a reduction. Shuffles that do not depend on each other can take one step [`together`], which also adds up numbers.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
+mod outbox;
+mod record;
+mod sorting;
+mod staging;
+mod storage;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -37,10 +45,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use thresh_exchange::{Result, Shares, Sink, Sums, Team, Volume};
 
 use crate::outbox::Sender;
-pub use crate::outbox::{BucketId, Outbox, counts_to_starts};
-pub use crate::record::{Compact, Record, Word};
+pub use crate::outbox::{BucketId, Outbox};
+pub use crate::record::{Compact, Record, Word, take_words};
+pub use crate::sorting::{counts_to_starts, sorted_by_hash};
 pub use crate::staging::{Stage, Staging};
-pub use crate::storage::{Bucket, RecordBuckets, RecordList};
+pub use crate::storage::{Bucket, RecordBuckets, RecordList, Source};
 
 /// The size that a bucket should have. Together with its hash table and its output, it then fits in the L2 cache.
 const BUCKET_WORDS: u64 = 24 << 10;
@@ -51,7 +60,7 @@ pub struct BucketLayout {
     nodes: usize,
     /// The number of buckets on each node, which is at least one.
     pub buckets_per_node: usize,
-    pub(crate) volume: Volume,
+    volume: Volume,
 }
 
 impl BucketLayout {
@@ -75,7 +84,7 @@ impl BucketLayout {
 
     /// Like [`Self::with_volume`], for a number of words that may be far too low. A light exchange holds all of its
     /// records in memory, so it is not chosen on such a guess.
-    pub(crate) fn with_guessed_volume(self, team: &Team, words: u64) -> Self {
+    pub fn with_guessed_volume(self, team: &Team, words: u64) -> Self {
         Self { volume: self.with_volume(team, words).volume.max(self.volume.min(Volume::Small)), ..self }
     }
 
@@ -99,16 +108,21 @@ pub fn total(team: &Team, own: usize) -> Result<u64> {
 
 /// The records that one node received in a shuffle.
 pub struct Inbox {
-    pub(crate) layout: BucketLayout,
+    layout: BucketLayout,
     buckets: Arc<RecordBuckets>,
     /// The bytes that all nodes received.
-    pub(crate) team_bytes: u64,
+    team_bytes: u64,
 }
 
 impl Inbox {
     fn new(team: &Team, layout: BucketLayout) -> Self {
         let buckets = RecordBuckets::new(layout.buckets_per_node, team.pool());
         Self { layout, buckets: Arc::new(buckets), team_bytes: 0 }
+    }
+
+    /// The layout of the shuffle that filled this.
+    pub fn layout(&self) -> BucketLayout {
+        self.layout
     }
 
     /// Whether no record is left on this node.
@@ -163,7 +177,7 @@ impl Inbox {
 }
 
 /// Runs a shuffle that involves only this node, and delivers all records to a single bucket.
-pub(crate) fn within_node(team: &Team, produce: impl FnOnce(&mut Outbox) -> Result<()>) -> Result<Inbox> {
+pub fn within_node(team: &Team, produce: impl FnOnce(&mut Outbox) -> Result<()>) -> Result<Inbox> {
     let inbox = Inbox::new(team, BucketLayout::ONE_BUCKET);
     let staging = Staging::new(inbox.buckets.clone());
     let send = |_, message: &[u8]| Ok(staging.accept(team.rank(), 0, message)?);
@@ -307,7 +321,7 @@ fn fill<const SHUFFLES: usize, const NUMBERS: usize>(
 /// Handles the buckets of an inbox, and then those of the records that this sends, until the team has none left. All that takes
 /// one [step](Team::converse), so the records must be few. A bucket may be handled any number of times.
 #[track_caller]
-pub(crate) fn until_quiet(
+pub fn until_quiet(
     team: &Team,
     inbox: &Inbox,
     handle: impl Fn(Bucket, &mut Outbox) -> Result<()> + Sync,

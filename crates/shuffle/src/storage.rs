@@ -101,7 +101,8 @@ impl RecordBuckets {
         self.0.demote();
     }
 
-    pub(crate) fn sources(&self) -> impl Iterator<Item = Source<'_>> {
+    /// The buckets that hold any records, as a list of tasks that empty them.
+    pub fn sources(&self) -> impl Iterator<Item = Source<'_>> {
         self.non_empty().into_iter().map(|index| Source::Bucket(self, index))
     }
 }
@@ -144,7 +145,7 @@ impl Bucket {
 
 /// The records that one task of a shuffle reads.
 #[derive(Clone, Copy)]
-pub(crate) enum Source<'a> {
+pub enum Source<'a> {
     /// A list, which stays as it is.
     List(&'a RecordList),
     /// A bucket, which is emptied as it is read.
@@ -152,6 +153,7 @@ pub(crate) enum Source<'a> {
 }
 
 impl Source<'_> {
+    /// The number of words in the records.
     pub fn words(self) -> usize {
         match self {
             Self::List(list) => list.words(),
