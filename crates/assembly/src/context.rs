@@ -8,10 +8,10 @@ use thresh_reads::Batch;
 use thresh_rules::Options;
 
 use crate::checkpoint::Checkpoints;
-use crate::long_reads::SplitReads;
 use crate::memory::Workload;
 use crate::progress::{Phase, Progress};
 use crate::reads::Reads;
+use crate::roles::SplitReads;
 
 /// What one node has to work with, for as long as its team lasts.
 pub struct Context<'a> {
@@ -21,8 +21,8 @@ pub struct Context<'a> {
     pub options: &'a Options,
     /// The saved reads. For the stages of [`assemble`](crate::assemble) they are already trimmed.
     pub reads: Reads<'a>,
-    /// The long reads, if any have been taken out of those.
-    pub long_reads: Option<&'a SplitReads<'a>>,
+    /// The reads that have been taken out of those, if there are any. Stages get them from [`Self::reads_of`].
+    pub withheld: Option<&'a SplitReads<'a>>,
     /// Where the outputs of stages are saved.
     pub checkpoints: &'a dyn Checkpoints,
     /// Where progress is reported.

@@ -15,7 +15,7 @@
 //!
 //! 1. Write a module with a function from the output of the stage before to your own. It must be a pure function of
 //!    that input, the reads and its options: the result may not depend on the number of nodes, on threads or on timing.
-//!    Begin it with [`Context::enter`], and read the reads with [`Context::scan_reads`].
+//!    Begin it with [`Context::enter`], and read the reads with [`Context::scan_reads`], or those of one role with [`Context::reads_of`].
 //! 2. Add `.then(name, options, function)` to [`assemble`]. `options` are all the options that affect its output.
 //!    Take them from a pattern that names every field of `Options`, so that a new option does not compile until it is dealt with.
 //! 3. Add `.checkpoint(save, load)` after it, if saving its output costs less than computing it again.
@@ -23,7 +23,7 @@
 //!    crate. The tests compare the two byte for byte.
 //!
 //! Trimming comes before all stages, and is not in their chain: [`TrimmedReads`] wraps the saved reads before the
-//! [`Context`] is made, so that no stage has to know of it. Beneath that, [`SplitReads`] hides the long reads in the same way.
+//! [`Context`] is made, so that no stage has to know of it. Beneath that, [`SplitReads`] withholds the reads that are not counted.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -40,6 +40,7 @@ mod pairs;
 mod piles;
 mod progress;
 mod reads;
+mod roles;
 mod round;
 mod sample_memo;
 mod saved_tasks;
@@ -65,12 +66,12 @@ pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
 pub use crate::count::{CountedReads, KmerList, ServedShards, Tables};
-pub use crate::long_reads::SplitReads;
 pub use crate::measure::{Lengths, lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
 pub use crate::reads::{BatchStore, Lane, Reads, WorkStealing};
+pub use crate::roles::{RoleReads, SplitReads};
 use crate::round::Use;
 pub use crate::sample_memo::SampleMemo;
 pub use crate::series::LocalSample;
@@ -142,7 +143,7 @@ fn course(context: &Context, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
         ks: rounds.iter().map(|round| round.k).collect(),
         cleans: !context.options.unitigs,
         uses_pairs,
-        long_per_mille: context.long_reads.map_or(0, SplitReads::per_mille),
+        long_per_mille: long_reads::per_mille(context),
         compares: false,
     }
 }

@@ -290,7 +290,7 @@ impl Config {
             bases,
             long_read_bases: inputs
                 .iter()
-                .filter(|it| it.pairing == crate::Pairing::LongReads)
+                .filter(|it| it.pairing.given_as == thresh_rules::library::GivenAs::LongReads)
                 .map(|it| it.likely_bases())
                 .sum(),
             peak_bytes_per_base: Workload::USUAL_PEAK_BYTES_PER_BASE,

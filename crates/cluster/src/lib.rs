@@ -34,6 +34,7 @@ mod job;
 mod lookups;
 mod node;
 mod out;
+mod pairing;
 mod pipe_checksums;
 mod platform;
 mod protocol;
@@ -54,15 +55,14 @@ pub use config::{Config, DiskRoom, FolderBeside, JobSpec, Keeping, Location, out
 pub use control::manifest::{SavedJob, reseed_manifest};
 pub use duplicates::refuse_copies;
 pub use node::Node;
+pub use pairing::{Mates, Pairing};
 pub use pipe_checksums::PipeChecksums;
 pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::{Outcome, Success};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use provenance::{AssemblyVersion, LaneDigest, Provenance, ReadLane, digest_of_names};
 pub use source::{BEFORE_READER, FileIdentity, ShownInputs};
-pub use source::{
-    BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes,
-};
+pub use source::{BatchDigests, Declared, FileFacts, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes};
 pub use startup::Startup;
 pub use store::saved_bytes;
 pub use task::{EvaluationSpec, Task};

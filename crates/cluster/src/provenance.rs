@@ -179,7 +179,7 @@ impl ReadLane {
 /// A digest of the names of some inputs and of how they are paired, whatever their order. The pairing does not count for a
 /// job that `pairs_nothing`, since that takes over the pairs which an earlier one has saved.
 pub fn digest_of_names<'a>(inputs: impl IntoIterator<Item = &'a Declared>, pairs_nothing: bool) -> u64 {
-    let digest = |input: &Declared| match pairs_nothing && input.pairing != crate::Pairing::LongReads {
+    let digest = |input: &Declared| match pairs_nothing && input.pairing.given_as.is_counted() {
         true => input.paths().files().map(hash_of).fold(0, u64::wrapping_add),
         false => hash_of(&(&input.name, &input.pairing)),
     };

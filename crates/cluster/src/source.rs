@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use thresh_files::Whereabouts;
 use thresh_reads::{BatchBuilder, Input, InputError, Lane, Stamp, Stamper, for_each_record_digest};
-use thresh_rules::library::GivenAs;
+
+use crate::pairing::{Mates, Pairing};
 
 /// FASTQ text is typically this many times the size of its compressed file.
 const TYPICAL_COMPRESSION: u64 = 5;
@@ -169,51 +170,6 @@ fn stamp_of(files: &Lane<impl AsRef<Path>>, stamper: Stamper) -> Result<Stamp, I
     Ok(stamps.first().with(stamps.second().copied().unwrap_or_default()))
 }
 
-/// Whether the reads of a source have mates, and where those are.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Pairing {
-    /// The reads have no mates. A stream that is fed by `thresh submit` says this too, since its client decides.
-    #[default]
-    Single,
-    /// Each first mate is followed by its second.
-    Interleaved,
-    /// The second mates are in the file with this absolute path.
-    WithFile(String),
-    /// Likewise, and the two files are one library of mate pairs.
-    MatePairs(String),
-    /// The reads have no mates, and were given as long reads.
-    LongReads,
-}
-
-impl Pairing {
-    /// Returns the pairing of a lane whose files are given by their absolute paths.
-    pub fn of(lane: &Lane<String>) -> Self {
-        match lane {
-            Lane::Single(_) => Self::Single,
-            Lane::Interleaved(_) => Self::Interleaved,
-            Lane::Paired(_, second) => Self::WithFile(second.clone()),
-        }
-    }
-
-    /// The same pairing for a lane that is given under some option.
-    pub fn under(self, given_as: GivenAs) -> Self {
-        match (self, given_as) {
-            (Self::WithFile(second), GivenAs::MatePairs) => Self::MatePairs(second),
-            (Self::Single, GivenAs::LongReads) => Self::LongReads,
-            (pairing, _) => pairing,
-        }
-    }
-
-    /// The option under which the source was given.
-    pub fn given_as(&self) -> GivenAs {
-        match self {
-            Self::Single | Self::Interleaved | Self::WithFile(_) => GivenAs::Ordinary,
-            Self::MatePairs(_) => GivenAs::MatePairs,
-            Self::LongReads => GivenAs::LongReads,
-        }
-    }
-}
-
 /// How a source reaches the job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceKind {
@@ -312,10 +268,10 @@ impl ShownInputs {
 impl Declared {
     /// Returns the paths of its one or two files.
     pub fn files(&self) -> Lane<&str> {
-        match &self.pairing {
-            Pairing::Single | Pairing::LongReads => Lane::Single(&self.name),
-            Pairing::Interleaved => Lane::Interleaved(&self.name),
-            Pairing::WithFile(second) | Pairing::MatePairs(second) => Lane::Paired(&self.name, second),
+        match &self.pairing.mates {
+            Mates::None => Lane::Single(&self.name),
+            Mates::Interleaved => Lane::Interleaved(&self.name),
+            Mates::InFile(second) => Lane::Paired(&self.name, second),
         }
     }
 

@@ -40,8 +40,13 @@ impl Batch {
 
     /// Copies the reads that have fewer letters than `len`, as single reads.
     pub fn shorter_than(&self, len: usize) -> Self {
+        self.with_lengths(..len)
+    }
+
+    /// Copies the reads of some lengths, as single reads.
+    pub fn with_lengths(&self, lengths: impl std::ops::RangeBounds<usize>) -> Self {
         let mut builder = BatchBuilder::default();
-        self.packed_reads().filter(|read| read.len() < len).for_each(|read| builder.push_read(read));
+        self.packed_reads().filter(|read| lengths.contains(&read.len())).for_each(|read| builder.push_read(read));
         builder.finish(self.is_last())
     }
 

@@ -15,7 +15,8 @@ use crate::MateLengths;
 use crate::pairs::distant::junctions_in;
 use crate::pairs::{LONGEST_INSERT, LONGEST_READ, SHORT_MATE_SEED};
 
-/// The option under which a lane was given. Each lane that is not [ordinary](Self::Ordinary) is a library of its own.
+/// The *role* of a lane, which is the option under which it was given. It is saved, so a new role comes last.
+/// Each lane that is not [ordinary](Self::Ordinary) is a library of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum GivenAs {
     /// Single reads, or pairs that extend and join the unitigs.
@@ -25,6 +26,13 @@ pub enum GivenAs {
     MatePairs,
     /// [Long reads](crate::long_reads), which are not counted, and join the contigs.
     LongReads,
+}
+
+impl GivenAs {
+    /// Whether such reads are trimmed and counted. Those of any other role are seen only by the stages that ask for them.
+    pub fn is_counted(self) -> bool {
+        matches!(self, Self::Ordinary | Self::MatePairs)
+    }
 }
 
 impl fmt::Display for GivenAs {

@@ -88,7 +88,7 @@ pub fn declare_as_found(job: &Job, node_id: usize) -> Result<Vec<Declared>> {
 fn lanes_of(job: &Job, earlier: &[Declared], is_saved: impl Fn(&str) -> bool) -> Result<Vec<ReadFiles>> {
     // Files that are only named like mates have been taken as single reads. Once either is gone, only the state knows that.
     let saved_singly =
-        |path: &PathBuf| earlier.iter().find(|it| it.pairing == Pairing::Single && Path::new(&it.name) == path);
+        |path: &PathBuf| earlier.iter().find(|it| it.pairing == Pairing::SINGLE && Path::new(&it.name) == path);
     // The first release took index reads for mates. To refuse those now would strand what a stream has brought.
     let is_settled = |first: &Path| {
         let is_saved_pair = |it: &Declared| it.paths().second().is_some() && Path::new(it.paths().first()) == first;
@@ -197,11 +197,11 @@ fn declare_all(
         let saved = earlier.iter().find(|it| job.assembly.pairs_nothing() && it.paths().first() == names.first());
         saved
             .filter(|_| names.has_pairs() || is_unitigs)
-            .map_or(job.assembly.given_as(index, &names.as_ref().map(PathBuf::from)), |saved| saved.pairing.given_as())
+            .map_or(job.assembly.given_as(index, &names.as_ref().map(PathBuf::from)), |saved| saved.pairing.given_as)
     };
     let kind_of =
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
-    let mut inputs: Vec<_> = job.cluster.stream.iter().map(|name| stream(name.clone(), Pairing::Single)).collect();
+    let mut inputs: Vec<_> = job.cluster.stream.iter().map(|name| stream(name.clone(), Pairing::SINGLE)).collect();
     let (mut pipes, is_only_input) = (Vec::new(), job.cluster.peers.is_none() && inputs.len() + lanes.len() == 1);
     for (index, files) in lanes.into_iter().enumerate() {
         let names = files.as_ref().try_map(|path| {

@@ -111,10 +111,11 @@ fn join_and_measure(
     let long_reads = Cell::new(None);
     let finish = |contigs, alternates| {
         revise_shares(context)?;
-        let sequences = match context.long_reads {
-            None => Sequences::of_lists(context.team, &assembly.graph, contigs, alternates)?,
-            Some(reads) => {
-                let (sequences, outcome) = reads.join(&assembly.graph, &rules, [contigs, alternates])?;
+        let sequences = match context.reads_of(GivenAs::LongReads).is_empty() {
+            true => Sequences::of_lists(context.team, &assembly.graph, contigs, alternates)?,
+            false => {
+                let (sequences, outcome) =
+                    crate::long_reads::join(context, &assembly.graph, &rules, [contigs, alternates])?;
                 long_reads.set(Some(outcome));
                 sequences
             }
@@ -159,10 +160,7 @@ fn join_and_measure(
     libraries.add(&context.reads.lanes_given_as(GivenAs::MatePairs), mate_libraries);
     settle_doubts(context, &rules, &sequences, &mut libraries)?;
     libraries.record(&mut assembly.statistics);
-    context
-        .long_reads
-        .zip(long_reads.get())
-        .inspect(|(reads, outcome)| reads.record(*outcome, &mut assembly.statistics));
+    long_reads.get().inspect(|outcome| outcome.record(context, &mut assembly.statistics));
     assembly.finish(context, sequences).map(Ok)
 }
 
@@ -172,13 +170,17 @@ pub(crate) fn scaffold_unitigs(context: &Context, assembly: &mut Assembly) -> Re
     let graph = &assembly.graph;
     let rules =
         || graph.survey(team, assembly.rules.copy_tenths).map(|it| it.rules(context.options, k, |k| summary.kmers(k)));
-    let (mut sequences, long_reads) = match context.long_reads {
-        Some(reads) => {
-            let (sequences, outcome) =
-                reads.join(graph, &rules()?, [Sequences::list_unitigs(team, graph)?, Vec::new()])?;
-            (sequences, Some((reads, outcome)))
+    let (mut sequences, long_reads) = match context.reads_of(GivenAs::LongReads).is_empty() {
+        false => {
+            let (sequences, outcome) = crate::long_reads::join(
+                context,
+                graph,
+                &rules()?,
+                [Sequences::list_unitigs(team, graph)?, Vec::new()],
+            )?;
+            (sequences, Some(outcome))
         }
-        None => (Sequences::of_unitigs(team, graph)?, None),
+        true => (Sequences::of_unitigs(team, graph)?, None),
     };
     let (mut libraries, mate_lanes) =
         (Libraries::new(&context.reads, None), context.reads.lanes_given_as(GivenAs::MatePairs));
@@ -195,7 +197,7 @@ pub(crate) fn scaffold_unitigs(context: &Context, assembly: &mut Assembly) -> Re
         settle_doubts(context, &rules, &sequences, &mut libraries)?;
     }
     libraries.record(&mut assembly.statistics);
-    long_reads.inspect(|(reads, outcome)| reads.record(*outcome, &mut assembly.statistics));
+    long_reads.inspect(|outcome| outcome.record(context, &mut assembly.statistics));
     Ok(sequences)
 }
 

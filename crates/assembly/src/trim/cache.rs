@@ -50,7 +50,7 @@ impl BatchTotals {
 impl TailCache {
     /// Finds the tails of a batch ahead of time, if a node with this much memory has room to remember them.
     pub fn prepare(&self, batch: &Batch, given_as: GivenAs, memory: u64) {
-        if given_as != GivenAs::LongReads && self.has_room(memory) && self.known(batch.digest(), given_as).is_none() {
+        if given_as.is_counted() && self.has_room(memory) && self.known(batch.digest(), given_as).is_none() {
             self.find(batch, given_as, memory);
         }
     }
@@ -90,8 +90,8 @@ impl TailCache {
     /// Gives the batch without its tails, and their totals. It remembers both if there is room.
     fn find(&self, batch: &Batch, given_as: GivenAs, memory: u64) -> (Batch, Trimming) {
         let Tails { spans, totals } = match given_as {
-            GivenAs::Ordinary | GivenAs::LongReads => Tails::of(batch),
             GivenAs::MatePairs => Tails::of_mate_pairs(batch),
+            _ => Tails::of(batch),
         };
         let remaining = batch.without_tails(spans[..].into());
         if self.has_room(memory) {

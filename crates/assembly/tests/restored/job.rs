@@ -73,7 +73,7 @@ impl Job {
             team,
             options,
             reads: Reads { digest: 1, summary, batches: batches.len(), lanes, lengths: &[], share, store: self },
-            long_reads: None,
+            withheld: None,
             checkpoints: saves,
             progress: &Unwatched,
             node: Node { ids: &Vec::from_iter(0..nodes), spans_hosts: true, memory: 2 << 30, workload },

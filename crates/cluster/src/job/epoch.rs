@@ -96,7 +96,7 @@ impl EpochContext {
         Context {
             team: &self.member.team,
             options: &spec.options,
-            long_reads: None,
+            withheld: None,
             checkpoints,
             progress,
             node: Node {

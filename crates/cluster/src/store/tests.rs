@@ -3,8 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::*;
+use crate::pairing::Pairing;
 use crate::platform::platform_in;
-use crate::source::{Declared, Pairing, Source, SourceKind};
+use crate::source::{Declared, Source, SourceKind};
 
 const ID: BatchId = BatchId { source: 7, ordinal: 0 };
 
@@ -188,7 +189,7 @@ fn stream_named(name: &str) -> Declared {
         name: name.to_owned(),
         kind: SourceKind::Stream,
         batch_size: 1000,
-        pairing: Pairing::Single,
+        pairing: Pairing::SINGLE,
         identities: Vec::new(),
         ignores_mates: false,
     }

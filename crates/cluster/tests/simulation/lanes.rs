@@ -5,9 +5,10 @@ use std::io::Write;
 
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
-use thresh_cluster::{Declared, FileFacts, JobSpec, Pairing, SourceKind};
+use thresh_cluster::{Declared, FileFacts, JobSpec, Mates, Pairing, SourceKind};
 use thresh_reads::{Batch, InputError, Lane};
 use thresh_reference::Reads;
+use thresh_rules::library::GivenAs;
 use thresh_rules::pairs::distant::LIGATION_JUNCTIONS;
 use thresh_rules::trim::JUNCTION_HALVES;
 
@@ -61,8 +62,8 @@ pub fn pair_up_with_mate_pairs(workload: &mut Workload) {
             .for_each(|pair| pair[0].extend([JUNCTION_HALVES[0], &bases(10)[..]].concat()));
         let mut input = draw_lane(number, &pairs, true, &workload.spec);
         match &input.declared.pairing {
-            Pairing::WithFile(second) if !workload.spec.options.unitigs && !one_in(4) => {
-                input.declared.pairing = Pairing::MatePairs(second.clone());
+            Pairing { mates: Mates::InFile(_), .. } if !workload.spec.options.unitigs && !one_in(4) => {
+                input.declared.pairing.given_as = GivenAs::MatePairs;
                 libraries.push(Reads::from_pairs(pairs.clone()));
             }
             _ => batches.push(Batch::from_pairs(pairs.clone(), true)),
@@ -133,7 +134,7 @@ pub fn pair_up_with_long_reads(workload: &mut Workload) -> bool {
         let long = Vec::from_iter((0..10).map(|_| [(); 2].map(long_read)));
         let mut input = draw_lane(number, &long, false, &workload.spec);
         if input.declared.kind != SourceKind::Stream && !one_in(4) {
-            input.declared.pairing = Pairing::LongReads;
+            input.declared.pairing.given_as = GivenAs::LongReads;
         }
         workload.inputs.push(input);
         reads.add_long_reads(long.concat());

@@ -330,7 +330,7 @@ impl Input {
         Self {
             declared: Declared {
                 name,
-                pairing: Pairing::Single,
+                pairing: Pairing::SINGLE,
                 kind,
                 batch_size,
                 identities: Vec::new(),

@@ -31,8 +31,8 @@ impl LongReads {
     pub fn least_len(self, given_as: GivenAs, are_paired: bool) -> Option<usize> {
         match given_as {
             GivenAs::Ordinary => self.least_ordinary.filter(|_| !are_paired),
-            GivenAs::MatePairs => None,
             GivenAs::LongReads => Some(0),
+            _ => None,
         }
     }
 }

@@ -174,7 +174,8 @@ mod tests {
     use thresh_reads::Stamp;
 
     use super::*;
-    use crate::source::{Declared, Pairing, SourceKind};
+    use crate::pairing::Pairing;
+    use crate::source::{Declared, SourceKind};
 
     /// Assigns equal lanes of gzip files, given whether a rank `sees` a lane.
     fn assign(lanes: u64, pairing: &Pairing, members: &Members, sees: impl Fn(usize, u64) -> bool) -> Assignment {
@@ -225,20 +226,20 @@ mod tests {
     fn what_only_a_supplier_can_read_comes_before_all_else() {
         let members = Members { count: 3, threads: 1, suppliers: vec![2] };
         let Assignment { sliced, tasks, .. } =
-            assign(2, &Pairing::Single, &members, |rank, lane| lane == 0 || rank == 2);
+            assign(2, &Pairing::SINGLE, &members, |rank, lane| lane == 0 || rank == 2);
         let source = |&(ReadTask::Whole { source } | ReadTask::Batch { source, .. }): &ReadTask| source;
         assert_eq!(Vec::from_iter(sliced.iter().map(|it| it.0).chain(tasks.iter().flatten().map(source))), [1]);
     }
 
     #[test]
     fn slices_are_used_only_where_reading_alone_would_be_slow_or_uneven() {
-        let paired = Pairing::WithFile("mates".into());
+        let paired = Pairing::of(&thresh_reads::Lane::Paired("reads".into(), "mates".into()));
         for (lanes, nodes, threads) in [(8, 8, 4), (8, 16, 2), (400, 400, 4), (1, 1, 8), (1, 2, 2)] {
             assert!(!are_sliced(lanes, &paired, nodes, threads), "{lanes} lanes on {nodes} x {threads}");
         }
         for (lanes, nodes, threads) in [(1, 3, 1), (1, 8, 4), (1, 400, 4), (8, 16, 1), (8, 64, 1), (1, 2, 32)] {
             assert!(are_sliced(lanes, &paired, nodes, threads), "{lanes} lanes on {nodes} x {threads}");
         }
-        assert!(!are_sliced(2, &Pairing::Single, 3, 1) && are_sliced(2, &Pairing::Single, 8, 4));
+        assert!(!are_sliced(2, &Pairing::SINGLE, 3, 1) && are_sliced(2, &Pairing::SINGLE, 8, 4));
     }
 }

@@ -146,7 +146,7 @@ impl FileReader<'_> {
         self.writer.save(placement, BatchId { source: self.sources[source].id, ordinal }, origin, batch.clone())?;
         self.observer.note_batch(batch.bytes().len());
         if self.config.spec.options.trim {
-            self.tails.prepare(&batch, self.sources[source].declared.pairing.given_as(), self.config.memory);
+            self.tails.prepare(&batch, self.sources[source].declared.pairing.given_as, self.config.memory);
         }
         Ok(())
     }

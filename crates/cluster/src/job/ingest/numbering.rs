@@ -76,7 +76,7 @@ pub(super) fn number_batches(
             name: sources[place].to_string(),
             files: declared.paths().files().map(|path| path.to_string()).collect(),
             place,
-            given_as: declared.pairing.given_as(),
+            given_as: declared.pairing.given_as,
             batches: first..batches,
         });
     }

@@ -11,10 +11,11 @@ use thresh_rules::Options;
 
 use super::*;
 use crate::config::{JobSpec, Location};
+use crate::pairing::Pairing;
 use crate::protocol::job_state::{JobManifest, Link, Outcome, Success};
 use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Past, Phase, Report, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
-use crate::source::{Declared, Pairing, SourceKind};
+use crate::source::{Declared, SourceKind};
 
 const NODES: usize = 4;
 const PAUSE_LIMIT: Duration = Duration::from_secs(100);
@@ -220,7 +221,7 @@ impl Leader {
     fn with_stream() -> Self {
         let (mut leader, kind) = (Self::new(), SourceKind::Stream);
         let (name, identities) = ("s".to_owned(), Vec::new());
-        let stream = Declared { name, pairing: Pairing::Single, kind, batch_size: 1, identities, ignores_mates: false };
+        let stream = Declared { name, pairing: Pairing::SINGLE, kind, batch_size: 1, identities, ignores_mates: false };
         leader.carry_out(vec![Effect::Propose(Command::Adopt(JobManifest::new(9, [(0, [&stream])])))]);
         leader.run(1, |_, _| Report::default());
         leader.run(1, |leader, _| leader.awaiting());

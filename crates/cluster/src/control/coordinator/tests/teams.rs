@@ -74,7 +74,7 @@ fn the_next_command_of_a_node_that_was_lost_waits_while_the_last_job_tells_of_it
     leader.carry_out(vec![Effect::Propose(Command::End(Outcome::Published(Success::default())))]);
     let stream = Declared {
         name: "next".to_owned(),
-        pairing: Pairing::Single,
+        pairing: Pairing::SINGLE,
         kind: SourceKind::Stream,
         batch_size: 1,
         identities: Vec::new(),
