@@ -10,9 +10,14 @@ use clap::value_parser;
 use thresh_files::SimulatedFiles;
 
 use crate::long_reads::{LongReads, Technology};
-use crate::output::{GENOME_FILES, Layout, write_file, write_genome, write_long_reads, write_reads};
+use crate::output::{
+    GENOME_FILES, Layout, RELATIVE_FILE, write_file, write_genome, write_hic, write_long_reads, write_reads,
+    write_relative,
+};
+use crate::random::Rng;
+use crate::relative::Relative;
 use crate::truth::TruthCounter;
-use crate::{PlantRecipe, Profile, Recipe, Shard, Simulation, Truth, cover_genome, verify_contigs};
+use crate::{CerealRecipe, PlantRecipe, Profile, Recipe, Shard, Simulation, Truth, cover_genome, verify_contigs};
 
 const PROBES: &str = "probes.fa";
 
@@ -50,8 +55,19 @@ pub struct Args {
     /// Bases of long reads for each base of the genome
     #[arg(long, value_name = "X", default_value_t = 5.0, requires = "long_reads", help_heading = "Reads")]
     long_coverage: f64,
+    /// Errors per base of the long reads [default: that of their kind]
+    #[arg(long, value_name = "RATE", requires = "long_reads", help_heading = "Reads")]
+    long_error_rate: Option<f64>,
+    /// Make Hi-C reads too, in hic_R1.fq and hic_R2.fq, with X bases for each base of the genome. They are not in truth.json
+    #[arg(long, value_name = "X", conflicts_with = "mate_pairs", help_heading = "Reads")]
+    hic: Option<f64>,
+    /// Write the genome of a related accession to relative.fa, with so many differences per base, and a few rearrangements
+    #[arg(long, value_name = "RATE", help_heading = "Genome")]
+    relative: Option<f64>,
     #[command(flatten)]
     plant: PlantOverrides,
+    #[command(flatten)]
+    cereal: CerealOverrides,
     #[command(flatten)]
     files: Files,
     #[command(flatten)]
@@ -61,10 +77,13 @@ pub struct Args {
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Genome")]
 struct Overrides {
-    /// Chromosomes, all descended from one ancestor
+    /// Subgenomes, all descended from one ancestor
     #[arg(long, value_name = "N")]
     ploidy: Option<u64>,
-    /// Substitutions per base between two chromosomes
+    /// Chromosomes in each subgenome [default: 1]
+    #[arg(long, value_name = "N")]
+    chromosomes: Option<u64>,
+    /// Substitutions per base between two subgenomes
     #[arg(long, value_name = "RATE")]
     divergence: Option<f64>,
     /// The share of the genome in transposons
@@ -130,9 +149,9 @@ struct Overrides {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args)]
-#[command(next_help_heading = "With --profile plant")]
+#[command(next_help_heading = "With --profile plant or cereal")]
 struct PlantOverrides {
-    /// Variants per base between two haplotypes, of which a tenth are indels [default: 0.005]
+    /// Variants per base between two haplotypes, of which a tenth are indels [default: 0.005, or 0 for a cereal]
     #[arg(long, value_name = "RATE")]
     heterozygosity: Option<f64>,
     /// The share of fragments from the plastid and the mitochondrion [default: 0.04]
@@ -144,6 +163,20 @@ struct PlantOverrides {
     /// The share of pairs that are PCR duplicates [default: 0.08]
     #[arg(long, value_name = "SHARE")]
     duplicates: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args)]
+#[command(next_help_heading = "With --profile cereal")]
+struct CerealOverrides {
+    /// The share of transposons within 0.2% of an active element. A third of those equal it [default: 0.25]
+    #[arg(long, value_name = "SHARE")]
+    young_transposons: Option<f64>,
+    /// The share of the genome in segmental duplications of up to 100 kb [default: 0.03]
+    #[arg(long, value_name = "SHARE")]
+    duplications: Option<f64>,
+    /// The share of the genome in satellite arrays of up to 260 kb [default: 0.015]
+    #[arg(long, value_name = "SHARE")]
+    long_arrays: Option<f64>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -211,9 +244,17 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(stdout(), "{}", serde_json::to_string_pretty(&Truth::sum(shards)?)?)?;
         return Ok(());
     }
-    ensure!((0.0..=1000.0).contains(&args.long_coverage), "--long-coverage must be from 0 to 1000");
+    for (option, value, most) in [
+        ("--long-coverage", Some(args.long_coverage), 1000.0),
+        ("--long-error-rate", args.long_error_rate, 0.1),
+        ("--hic", args.hic, 1000.0),
+        ("--relative", args.relative, 0.1),
+    ] {
+        ensure!(value.is_none_or(|value| (0.0..=most).contains(&value)), "{option} must be from 0 to {most}");
+    }
     let recipe = args.overrides.clone().apply(Recipe::new(args.profile, args.genome_size, args.seed));
-    let simulation = Simulation::new(&Recipe { plant: args.plant.apply(recipe.plant)?, ..recipe })?;
+    let (plant, cereal) = (args.plant.apply(recipe.plant)?, args.cereal.apply(recipe.cereal)?);
+    let simulation = Simulation::new(&Recipe { plant, cereal, ..recipe })?;
     let threads =
         args.threads.map(NonZero::from).or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     match &args.out {
@@ -240,6 +281,8 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     let mut names = layout.names();
     names.push(truth_name.clone());
     names.extend(args.long_reads.map(|_| layout.long_name()));
+    names.extend(args.hic.iter().flat_map(|_| layout.hic_names()));
+    names.extend(args.relative.map(|_| RELATIVE_FILE.to_owned()));
     names.extend(GENOME_FILES.iter().filter(|_| with_genome).map(|&name| name.to_owned()));
     names.extend((args.checks.probes > 0).then(|| PROBES.to_owned()));
     let cannot_write = || format!("cannot write in {}", dir.display());
@@ -253,11 +296,18 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     let truth = write_reads(simulation, layout, &counter, &mut folder, threads)?;
     if let Some(technology) = args.long_reads {
         write_long_reads(
-            LongReads { simulation, technology, coverage: args.long_coverage },
+            LongReads { simulation, technology, coverage: args.long_coverage, error_rate: args.long_error_rate },
             layout,
             &mut folder,
             threads,
         )?;
+    }
+    if let Some(coverage) = args.hic {
+        write_hic(simulation, coverage, layout, &mut folder, threads)?;
+    }
+    if let Some(divergence) = args.relative {
+        let relative = Relative { genome: simulation.genome(), divergence, rng: Rng::new(args.seed, "relative") };
+        write_relative(relative, &mut folder, threads)?;
     }
     if !truth.probes.is_empty() {
         let records = truth.probes.iter().enumerate().map(|(number, probe)| format!(">{number}\n{}\n", probe.kmer));
@@ -293,6 +343,7 @@ impl Overrides {
     fn apply(self, recipe: Recipe) -> Recipe {
         Recipe {
             ploidy: self.ploidy.unwrap_or(recipe.ploidy),
+            chromosomes: self.chromosomes.unwrap_or(recipe.chromosomes),
             divergence: self.divergence.unwrap_or(recipe.divergence),
             transposons: self.transposons.unwrap_or(recipe.transposons),
             families_per_mb: self.families_per_mb.unwrap_or(recipe.families_per_mb),
@@ -329,6 +380,20 @@ impl PlantOverrides {
             organelles: self.organelles.unwrap_or(plant.organelles),
             gc_bias: self.gc_bias.unwrap_or(plant.gc_bias),
             duplicates: self.duplicates.unwrap_or(plant.duplicates),
+        }))
+    }
+}
+
+impl CerealOverrides {
+    fn apply(self, cereal: Option<CerealRecipe>) -> Result<Option<CerealRecipe>> {
+        ensure!(
+            cereal.is_some() || self == Self::default(),
+            "--young-transposons, --duplications and --long-arrays need --profile cereal"
+        );
+        Ok(cereal.map(|cereal| CerealRecipe {
+            young_transposons: self.young_transposons.unwrap_or(cereal.young_transposons),
+            duplications: self.duplications.unwrap_or(cereal.duplications),
+            long_arrays: self.long_arrays.unwrap_or(cereal.long_arrays),
         }))
     }
 }

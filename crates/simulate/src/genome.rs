@@ -1,6 +1,6 @@
 //! A simulated genome that is never stored: any stretch of it is computed from its position when it is needed.
 //!
-//! A chromosome is a row of equal *tiles*, each of whole 32-base words. A tile begins with the ancestor's unique
+//! A subgenome is one chromosome, unless the [`Karyotype`] cuts it into several. It is a row of equal *tiles*, each of whole 32-base words. A tile begins with the ancestor's unique
 //! sequence and ends with one repeat: a window of a transposon family, or an array of a satellite monomer. A word is
 //! a hash of its place in the ancestor or the family, with substitutions that are a hash of its place in the copy.
 //!
@@ -22,8 +22,10 @@ use std::ops::Range;
 use thresh_dna::{Kmer, reverse_complement_word, spell_word};
 
 use crate::Recipe;
+use crate::karyotype::Karyotype;
 use crate::plant::nuclear::Nucleus;
 use crate::plant::organelles::{self, Organelles};
+use crate::plant::patches::Patches;
 use crate::plant::variants::{Alleles, Variants};
 use crate::random::{Binomial, Rng};
 use crate::score::INDELS_TAG;
@@ -31,7 +33,7 @@ use crate::words::{SATELLITE_AGE, WORD_BASES, substitute};
 
 const GROUP_BASES: u64 = 100_000_000;
 
-/// A set of chromosomes of equal length, and perhaps organelles, any part of which can be read at the same cost.
+/// A set of chromosomes, and perhaps organelles, any part of which can be read at the same cost.
 pub struct Genome {
     recipe: Recipe,
     tile_words: u64,
@@ -46,9 +48,22 @@ pub struct Genome {
     families: Rng,
     tiles: Rng,
     chromosomes: Rng,
+    pub(crate) karyotype: Karyotype,
     nucleus: Option<Nucleus>,
+    patches: Option<Patches>,
     variants: Option<Variants>,
     pub(crate) organelles: Option<Organelles>,
+}
+
+/// A line of `repeats.bed`.
+pub(crate) struct RepeatCopy {
+    pub name: String,
+    /// Its place in the subgenome.
+    pub range: Range<u64>,
+    pub age: f64,
+    pub reversed: bool,
+    /// What the parts of one copy share, if later insertions can split it.
+    pub copy: Option<u64>,
 }
 
 /// One tile of one chromosome.
@@ -76,14 +91,14 @@ impl Genome {
     pub(crate) fn new(recipe: &Recipe) -> Self {
         let groups = ((recipe.genome_size + GROUP_BASES / 2) / GROUP_BASES).max(1);
         let families_per_group = ((recipe.genome_size / groups) as f64 / 1e6 * recipe.families_per_mb) as u64;
-        let satellites = Rng::new(recipe.seed, "satellites");
+        let karyotype = Karyotype::new(recipe);
         Self {
             recipe: recipe.clone(),
             // Tiles shrink for the tiny genomes of tests, so that those have repeats too.
             tile_words: (recipe.genome_size / recipe.ploidy / WORD_BASES / 16).clamp(16, 256),
             groups,
             families_per_group: families_per_group.max(4),
-            arrays: (0..recipe.satellite_families).map(|family| satellite_array(family, satellites)).collect(),
+            arrays: satellite_arrays(recipe),
             motif: Kmer::<1>::from_letters(recipe.motif.as_bytes()).expect("the recipe was checked").0[0],
             drift: Binomial::new(WORD_BASES as usize, recipe.divergence / 2.0),
             ancestor: Rng::new(recipe.seed, "ancestor"),
@@ -91,6 +106,8 @@ impl Genome {
             tiles: Rng::new(recipe.seed, "tiles"),
             chromosomes: Rng::new(recipe.seed, "chromosomes"),
             nucleus: recipe.plant.map(|_| Nucleus::new(recipe)),
+            patches: recipe.cereal.map(|cereal| Patches::new(recipe, cereal, &karyotype)),
+            karyotype,
             variants: recipe
                 .plant
                 .filter(|it| it.heterozygosity > 0.0)
@@ -99,20 +116,32 @@ impl Genome {
         }
     }
 
-    /// The number of chromosomes.
+    /// The number of subgenomes.
     pub fn ploidy(&self) -> u64 {
         self.recipe.ploidy
     }
 
-    /// The length of each chromosome.
-    pub fn chromosome_len(&self) -> u64 {
+    /// The length of each subgenome.
+    pub fn subgenome_len(&self) -> u64 {
         self.recipe.genome_size / self.recipe.ploidy
+    }
+
+    /// Draws a chromosome and a position in it, with the same chance for all bases.
+    pub(crate) fn any_place(&self, rng: &mut Rng) -> (u64, u64) {
+        self.karyotype.locate(rng.below(self.ploidy()), rng.below(self.subgenome_len()))
+    }
+
+    /// Gives the chromosome and the start of the `len` bases that lie round a position of a subgenome. They are moved inwards if they
+    /// would reach past an end of that chromosome.
+    pub(crate) fn place_round(&self, subgenome: u64, middle: u64, len: u64) -> (u64, u64) {
+        let (chromosome, middle) = self.karyotype.locate(subgenome, middle);
+        (chromosome, middle.saturating_sub(len / 2).min(self.karyotype.len(chromosome).saturating_sub(len)))
     }
 
     /// Gives the number and the length of each chromosome, and then of each organelle.
     pub fn sequences(&self) -> Vec<(u64, u64)> {
         let organelles = self.organelles.iter().flat_map(|organelles| [0, 1].map(|number| organelles.len(number)));
-        (0..).zip((0..self.ploidy()).map(|_| self.chromosome_len()).chain(organelles)).collect()
+        (0..).zip((0..self.karyotype.count()).map(|number| self.karyotype.len(number)).chain(organelles)).collect()
     }
 
     /// Gives the haplotypes that differ from each other. An inbred genome has only one.
@@ -122,10 +151,10 @@ impl Genome {
 
     /// Gives a sequence's header in `genome.fa`.
     pub(crate) fn header(&self, sequence: u64) -> String {
-        match sequence.checked_sub(self.ploidy()) {
+        match sequence.checked_sub(self.karyotype.count()) {
             Some(organelle) => organelles::NAMES[organelle as usize].to_owned(),
-            None if self.variants.is_some() => format!("chr{} {INDELS_TAG}", sequence + 1),
-            None => format!("chr{}", sequence + 1),
+            None if self.variants.is_some() => format!("{} {INDELS_TAG}", self.karyotype.name(sequence)),
+            None => self.karyotype.name(sequence),
         }
     }
 
@@ -153,17 +182,19 @@ impl Genome {
         buffer: &'a mut Vec<u8>,
     ) -> &'a [u8] {
         buffer.clear();
-        match (&self.nucleus, &self.organelles) {
-            (None, _) => return self.tiles_into(sequence, range, buffer),
-            (_, Some(organelles)) if sequence >= self.ploidy() => {
-                organelles.append(sequence - self.ploidy(), range, buffer)
-            }
-            (Some(nucleus), _) => {
-                nucleus.append(sequence, range.clone(), &self.arrays, buffer);
-                if let Some(variants) = &self.variants {
-                    variants.apply(sequence, range.start, alleles, buffer);
-                }
-            }
+        if let Some((organelles, number)) = self.organelles.as_ref().zip(sequence.checked_sub(self.karyotype.count())) {
+            organelles.append(number, range, buffer);
+            return buffer;
+        }
+        let (subgenome, Range { start: offset, .. }) = self.karyotype.origin(sequence);
+        let range = offset + range.start..offset + range.end;
+        let Some(nucleus) = &self.nucleus else { return self.tiles_into(subgenome, range, buffer) };
+        nucleus.append(subgenome, range.clone(), buffer);
+        if let Some(patches) = &self.patches {
+            patches.apply(subgenome, range.start, nucleus, buffer);
+        }
+        if let Some(variants) = &self.variants {
+            variants.apply(subgenome, range.start, alleles, buffer);
         }
         buffer
     }
@@ -187,26 +218,41 @@ impl Genome {
         self.arrays.iter().map(move |array| array.iter().cycle().flat_map(letters).take(len).collect())
     }
 
-    /// Writes every repeat as BED. The score is the substitutions per thousand bases since the copy was made.
+    /// Writes every repeat as BED. The score is the substitutions per thousand bases since the copy was made. The parts of one copy have
+    /// the same number in the seventh column. A later line covers an earlier one.
     pub(crate) fn write_repeats(&self, out: &mut impl Write) -> io::Result<()> {
-        if let Some(nucleus) = &self.nucleus {
-            return (0..self.ploidy()).try_for_each(|number| nucleus.write_repeats(number, self.chromosome_len(), out));
-        }
-        let tile_bases = self.tile_words * WORD_BASES;
-        for chromosome in 0..self.ploidy() {
-            for number in 0..self.chromosome_len().div_ceil(tile_bases) {
-                let Tile { unique_words, repeat, .. } = self.tile(chromosome, number);
-                let start = number * tile_bases + unique_words * WORD_BASES;
-                let end = self.chromosome_len().min((number + 1) * tile_bases);
-                let kind = if repeat.is_satellite { "satellite" } else { "transposon" };
-                let (family, score) = (repeat.family, (repeat.age * 1e3).round());
-                let strand = if repeat.reversed { '-' } else { '+' };
-                if start < end {
-                    writeln!(out, "chr{}\t{start}\t{end}\t{kind}_{family}\t{score}\t{strand}", chromosome + 1)?;
-                }
+        for subgenome in 0..self.ploidy() {
+            let mut write = |RepeatCopy { name, range, age, reversed, copy }| {
+                let (score, strand) = ((age * 1e3).round(), if reversed { '-' } else { '+' });
+                let copy = copy.map_or(String::new(), |copy| format!("\t{copy:x}"));
+                self.karyotype.parts(subgenome, range).try_for_each(|(chromosome, Range { start, end })| {
+                    writeln!(
+                        out,
+                        "{}\t{start}\t{end}\t{name}\t{score}\t{strand}{copy}",
+                        self.karyotype.name(chromosome)
+                    )
+                })
+            };
+            match &self.nucleus {
+                Some(nucleus) => nucleus.visit_repeats(subgenome, self.subgenome_len(), &mut write)?,
+                None => self.repeats_of_tiles(subgenome).try_for_each(&mut write)?,
+            }
+            for patch in self.patches.iter().flat_map(|patches| patches.within(subgenome, 0..self.subgenome_len())) {
+                let (name, age, reversed) = (patch.name.to_owned(), patch.age, patch.reversed);
+                write(RepeatCopy { name, range: patch.range, age, reversed, copy: None })?;
             }
         }
         Ok(())
+    }
+
+    fn repeats_of_tiles(&self, subgenome: u64) -> impl Iterator<Item = RepeatCopy> {
+        let tile_bases = self.tile_words * WORD_BASES;
+        (0..self.subgenome_len().div_ceil(tile_bases)).map(move |number| {
+            let Tile { unique_words, repeat, .. } = self.tile(subgenome, number);
+            let range = number * tile_bases + unique_words * WORD_BASES..(number + 1) * tile_bases;
+            let name = format!("{}_{}", if repeat.is_satellite { "satellite" } else { "transposon" }, repeat.family);
+            RepeatCopy { name, range, age: repeat.age, reversed: repeat.reversed, copy: None }
+        })
     }
 
     fn tile(&self, chromosome: u64, number: u64) -> Tile {
@@ -266,6 +312,11 @@ impl Genome {
         let word = substitute(word, &repeat.substitutions, &mut repeat.rng.child(at));
         if repeat.reversed { reverse_complement_word(word) } else { word }
     }
+}
+
+/// Gives one period of each satellite's tandem array, packed into words.
+pub(crate) fn satellite_arrays(recipe: &Recipe) -> Vec<Vec<u64>> {
+    (0..recipe.satellite_families).map(|family| satellite_array(family, Rng::new(recipe.seed, "satellites"))).collect()
 }
 
 /// Packs 32 copies of a monomer, since that many always fill whole words. The first satellite is wheat's GAA repeat,

@@ -16,12 +16,16 @@ use crate::long_reads::LongReads;
 use crate::ordered::map_in_order;
 use crate::random::Rng;
 use crate::read::Read;
+use crate::relative::Relative;
 use crate::shard::pieces;
 use crate::truth::TruthCounter;
 use crate::{Genome, Shard, Simulation, Truth};
 
 /// The names of the files that [`write_genome`] writes.
 pub const GENOME_FILES: [&str; 2] = ["genome.fa", "repeats.bed"];
+
+/// The name of the file that [`write_relative`] writes.
+pub const RELATIVE_FILE: &str = "relative.fa";
 
 const BLOCK_PAIRS: u64 = 4096;
 const BLOCK_LONG_READS: u64 = 64;
@@ -67,12 +71,24 @@ impl Layout {
 
     /// The name of the file of long reads.
     pub(crate) fn long_name(&self) -> String {
-        format!("{}long.{}", self.prefix(), if self.gzip { "fq.gz" } else { "fq" })
+        self.name("long")
+    }
+
+    /// The names of the two files of Hi-C reads.
+    pub(crate) fn hic_names(&self) -> [String; 2] {
+        ["hic_R1", "hic_R2"].map(|stem| self.name(stem))
+    }
+
+    fn name(&self, stem: &str) -> String {
+        format!("{}{stem}.{}", self.prefix(), if self.gzip { "fq.gz" } else { "fq" })
+    }
+
+    fn encode(&self, text: Vec<u8>) -> Vec<u8> {
+        if self.gzip { gzip(&text) } else { text }
     }
 
     fn names_in_lane(&self, lane: usize) -> Vec<String> {
-        let (prefix, extension) = (self.prefix(), if self.gzip { "fq.gz" } else { "fq" });
-        self.mates().iter().map(|mate| format!("{prefix}L{}{mate}.{extension}", lane + 1)).collect()
+        self.mates().iter().map(|mate| self.name(&format!("L{}{mate}", lane + 1))).collect()
     }
 }
 
@@ -96,15 +112,13 @@ pub fn write_reads(
                 qualities.write_record(pair, mate, read, &mut texts[mate % files]);
             }
         });
-        (if layout.gzip { texts.iter().map(|text| gzip(text)).collect() } else { texts }, totals)
+        (Vec::from_iter(texts.into_iter().map(|text| layout.encode(text))), totals)
     };
     let mut truth = counter.empty_truth(layout.shard);
     for (lane, pairs) in layout.lanes(simulation.pairs()).enumerate() {
         let names = layout.names_in_lane(lane);
         let mut files = names.iter().map(|name| OutputFile::create(folder, name)).collect::<Result<Vec<_>>>()?;
-        // An empty lane still gets a block, since a gzip file needs a member.
-        let blocks = pieces(pairs.clone(), BLOCK_PAIRS).chain(pairs.is_empty().then_some(pairs));
-        map_in_order(blocks, threads, make_block, |(texts, totals)| {
+        map_in_order(blocks(pairs, BLOCK_PAIRS), threads, make_block, |(texts, totals)| {
             truth.add(&totals);
             files.iter_mut().zip(&texts).try_for_each(|(file, text)| file.append(text))
         })?;
@@ -124,11 +138,70 @@ pub(crate) fn write_long_reads(
     let make_block = |numbers: Range<u64>| {
         let mut text = Vec::new();
         numbers.for_each(|number| reads.write_record(number, &mut text));
-        if layout.gzip { gzip(&text) } else { text }
+        layout.encode(text)
     };
-    let blocks = pieces(numbers.clone(), BLOCK_LONG_READS).chain(numbers.is_empty().then_some(numbers));
-    map_in_order(blocks, threads, make_block, |text| file.append(&text))?;
+    map_in_order(blocks(numbers, BLOCK_LONG_READS), threads, make_block, |text| file.append(&text))?;
     file.finish(folder)
+}
+
+/// Writes a shard's Hi-C reads, of which all shards have `coverage` bases for each base of the genome.
+pub(crate) fn write_hic(
+    simulation: &Simulation,
+    coverage: f64,
+    layout: Layout,
+    folder: &mut SimulatedFiles,
+    threads: usize,
+) -> Result<()> {
+    let (recipe, names) = (simulation.recipe(), layout.hic_names());
+    let pairs = layout.shard.of((coverage * recipe.genome_size as f64 / (2 * recipe.read_length) as f64) as u64);
+    let mut files = names.iter().map(|name| OutputFile::create(folder, name)).collect::<Result<Vec<_>>>()?;
+    let qualities = Qualities::new(recipe.seed);
+    let make_block = |pairs| {
+        let mut texts = [Vec::new(), Vec::new()];
+        simulation.sequence_hic(pairs, |pair, mates| {
+            (0..2).for_each(|mate| qualities.write_record(pair, mate, &mates[mate], &mut texts[mate]));
+        });
+        texts.map(|text| layout.encode(text))
+    };
+    map_in_order(blocks(pairs, BLOCK_PAIRS), threads, make_block, |texts| {
+        files.iter_mut().zip(&texts).try_for_each(|(file, text)| file.append(text))
+    })?;
+    files.into_iter().try_for_each(|file| file.finish(folder))
+}
+
+/// Cuts the numbers of a file's reads into blocks. An empty file still gets one, since a gzip file needs a member.
+fn blocks(numbers: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> + Clone {
+    pieces(numbers.clone(), size).chain(numbers.is_empty().then_some(numbers))
+}
+
+/// Writes `relative.fa`.
+pub(crate) fn write_relative(relative: Relative, folder: &mut SimulatedFiles, threads: usize) -> Result<()> {
+    let (mut fasta, karyotype) = (OutputFile::create(folder, RELATIVE_FILE)?, &relative.genome.karyotype);
+    for chromosome in 0..karyotype.count() {
+        fasta.append(format!(">{}\n", karyotype.name(chromosome)).as_bytes())?;
+        let mut unwritten = Vec::new();
+        map_in_order(
+            relative.blocks(chromosome).into_iter(),
+            threads,
+            |block| relative.letters(block),
+            |letters| {
+                unwritten.extend(letters);
+                let rest = unwritten.split_off(unwritten.len() / FASTA_LINE * FASTA_LINE);
+                fasta.append(&fasta_lines(&std::mem::replace(&mut unwritten, rest)))
+            },
+        )?;
+        fasta.append(&fasta_lines(&unwritten))?;
+    }
+    fasta.finish(folder)
+}
+
+fn fasta_lines(letters: &[u8]) -> Vec<u8> {
+    let mut lines = Vec::new();
+    for line in letters.chunks(FASTA_LINE) {
+        lines.extend_from_slice(line);
+        lines.push(b'\n');
+    }
+    lines
 }
 
 /// Writes `genome.fa` and `repeats.bed`.
@@ -136,14 +209,7 @@ pub fn write_genome(genome: &Genome, folder: &mut SimulatedFiles, threads: usize
     let mut fasta = OutputFile::create(folder, GENOME_FILES[0])?;
     for (sequence, len) in genome.sequences() {
         fasta.append(format!(">{}\n", genome.header(sequence)).as_bytes())?;
-        let make_lines = |range| {
-            let mut lines = Vec::new();
-            for line in genome.letters(sequence, range).chunks(FASTA_LINE) {
-                lines.extend_from_slice(line);
-                lines.push(b'\n');
-            }
-            lines
-        };
+        let make_lines = |range| fasta_lines(&genome.letters(sequence, range));
         let blocks = pieces(0..len, 10_000 * FASTA_LINE as u64);
         map_in_order(blocks, threads, make_lines, |lines| fasta.append(&lines))?;
     }

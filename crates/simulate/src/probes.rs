@@ -49,8 +49,9 @@ pub fn choose(simulation: &Simulation, k: usize, each: u64) -> Vec<Probe> {
     let hot = genome.satellites(k).chain([read_through, vec![b'G'; k]]);
     let mut kmers: Vec<_> = hot.map(|kmer| (ProbeKind::Hot, kmer)).collect();
     for _ in 0..each {
-        let start = rng.below(genome.chromosome_len().saturating_sub(k as u64));
-        let genomic = genome.alleles(rng.below(genome.ploidy()), start..start + k as u64, Alleles::Haplotype(0));
+        let start = rng.below(genome.subgenome_len().saturating_sub(k as u64));
+        let (chromosome, start) = genome.place_round(rng.below(genome.ploidy()), start + k as u64 / 2, k as u64);
+        let genomic = genome.alleles(chromosome, start..start + k as u64, Alleles::Haplotype(0));
         kmers.extend((genomic.len() == k).then_some((ProbeKind::Genomic, genomic)));
         kmers.extend(miscalled(simulation, k, &mut rng).map(|kmer| (ProbeKind::Miscalled, kmer)));
         kmers.push((ProbeKind::Random, (0..k).map(|_| LETTERS[rng.index(4)]).collect()));

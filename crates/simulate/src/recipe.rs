@@ -18,6 +18,9 @@ pub enum Profile {
     /// A hexaploid with heterozygosity, indels, nested transposons, organelles, GC bias, PCR duplicates and true
     /// quality scores
     Plant,
+    /// A plant that is hard for long reads: young transposons, duplications, long arrays, rDNA, microsatellites and
+    /// telomeres. Its long reads have organelles, errors that recur, adapters and dips in coverage
+    Cereal,
     /// Wheat with 20% satellite and 10% adapter dimers
     Skew,
     /// Wheat with 0.5% errors
@@ -45,9 +48,12 @@ pub struct Recipe {
     pub seed: u64,
     /// The length of all chromosomes together.
     pub genome_size: u64,
-    /// The number of chromosomes, which all descend from one ancestor.
+    /// The number of subgenomes, which all descend from one ancestor.
     pub ploidy: u64,
-    /// Substitutions per base between two chromosomes, where both kept the ancestor's sequence.
+    /// The number of chromosomes into which each subgenome is cut.
+    #[serde(default = "one", skip_serializing_if = "is_one")]
+    pub chromosomes: u64,
+    /// Substitutions per base between two subgenomes, where both kept the ancestor's sequence.
     pub divergence: f64,
     /// The share of the genome in transposons.
     pub transposons: f64,
@@ -93,9 +99,31 @@ pub struct Recipe {
     /// If present, transposons nest, errors follow the quality scores, and these further parameters apply.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plant: Option<PlantRecipe>,
+    /// If present beside `plant`, the genome and its long reads have what is hard for an assembler of those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cereal: Option<CerealRecipe>,
 }
 
-/// The parameters that only the profile `plant` has.
+fn one() -> u64 {
+    1
+}
+
+fn is_one(number: &u64) -> bool {
+    *number == 1
+}
+
+/// The parameters that only the profile `cereal` has.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CerealRecipe {
+    /// The share of the transposons that are copies of an active element, and differ from it by at most 0.2%. A third of them equal it.
+    pub young_transposons: f64,
+    /// The share of the genome in segmental duplications, of up to 100 kb.
+    pub duplications: f64,
+    /// The share of the genome in satellite arrays of up to 260 kb.
+    pub long_arrays: f64,
+}
+
+/// The parameters that only the profiles `plant` and `cereal` have.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlantRecipe {
     /// Variants per base between the two haplotypes of a chromosome. One in ten is an indel.
@@ -118,6 +146,12 @@ impl Recipe {
             Profile::Plant => {
                 let plant = PlantRecipe { heterozygosity: 0.005, organelles: 0.04, gc_bias: 1.5, duplicates: 0.08 };
                 Self { transposons: 0.8, plant: Some(plant), ..wheat }
+            }
+            Profile::Cereal => {
+                let cereal = CerealRecipe { young_transposons: 0.25, duplications: 0.03, long_arrays: 0.015 };
+                let plant = Self::new(Profile::Plant, genome_size, seed);
+                let inbred = plant.plant.map(|plant| PlantRecipe { heterozygosity: 0.0, ..plant });
+                Self { satellites: 0.005, plant: inbred, cereal: Some(cereal), ..plant }
             }
             Profile::Skew => {
                 Self { transposons: 0.59, satellites: 0.2, short_inserts: 0.05, adapter_dimers: 0.1, ..wheat }
@@ -146,6 +180,7 @@ impl Recipe {
             seed,
             genome_size,
             ploidy: 3,
+            chromosomes: 1,
             divergence: 0.03,
             transposons: 0.72,
             families_per_mb: 1.4,
@@ -167,6 +202,7 @@ impl Recipe {
             mate_pairs: None,
             sorted: false,
             plant: None,
+            cereal: None,
         }
     }
 
@@ -174,6 +210,7 @@ impl Recipe {
     pub(crate) fn check(&self) -> Result<()> {
         let mut ranges = vec![
             ("--ploidy", self.ploidy as f64, 1.0..=64.0),
+            ("--chromosomes", self.chromosomes as f64, 1.0..=100.0),
             ("--divergence", self.divergence, 0.0..=0.5),
             ("--transposons", self.transposons, 0.0..=1.0),
             ("--satellites", self.satellites, 0.0..=1.0),
@@ -207,10 +244,17 @@ impl Recipe {
                 ("--satellites", self.satellites, 0.0..=0.125),
             ]);
         }
+        if let Some(cereal) = self.cereal {
+            ranges.extend([
+                ("--young-transposons", cereal.young_transposons, 0.0..=1.0),
+                ("--duplications", cereal.duplications, 0.0..=0.05),
+                ("--long-arrays", cereal.long_arrays, 0.0..=0.05),
+            ]);
+        }
         for (option, value, range) in ranges {
             ensure!(range.contains(&value), "{option} is {value}: give {} to {}", range.start(), range.end());
         }
-        let least = 2 * self.insert_size.max(self.mate_pairs.unwrap_or(0)) * self.ploidy;
+        let least = 2 * self.insert_size.max(self.mate_pairs.unwrap_or(0)) * self.ploidy * (2 * self.chromosomes - 1);
         ensure!(self.genome_size >= least, "--genome-size must be at least {least}: two inserts for each chromosome");
         let is_dna = self.motif.bytes().all(|letter| b"ACGT".contains(&letter));
         ensure!(is_dna && (1..=32).contains(&self.motif.len()), "--motif must be 1 to 32 letters of ACGT");

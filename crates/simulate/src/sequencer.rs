@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 
 use crate::flaws::{MOST_DRAWS, dephase, spans_dropout};
+use crate::hic::{self, Contacts};
 use crate::plant::gc_efficiency;
 use crate::plant::qualities::miscall_by_quality;
 use crate::random::{Binomial, Rng};
@@ -88,25 +89,36 @@ impl Simulation {
             };
             let piece = self.piece_with_junction(insert, &mut rng);
             let insert = piece.as_deref().unwrap_or(insert);
-            self.call_bases(insert.iter().copied(), forward, &mut mates[forward], &mut rng);
-            self.call_bases(reverse_complement(insert), 1 - forward, &mut mates[1 - forward], &mut rng);
+            self.read_both_ends(insert, forward, &mut mates, &mut rng);
             visit(pair, &mates);
         }
     }
 
-    /// Gives the fragment that a pair reads, and which mate reads it forwards.
-    fn plant_fragment<'a>(&self, plant: &PlantRecipe, mut pair: u64, buffer: &'a mut Vec<u8>) -> (&'a [u8], usize) {
-        let mut rng = self.fragments.child(pair).child(0);
-        // A PCR duplicate takes the fragment of an earlier pair, which may itself be a duplicate.
-        while rng.bernoulli(plant.duplicates) && pair > 0 {
-            pair = rng.below(pair);
-            rng = self.fragments.child(pair).child(0);
+    /// Visits the pairs of a Hi-C library that have these numbers.
+    pub(crate) fn sequence_hic(&self, pairs: Range<u64>, mut visit: impl FnMut(u64, &[Read; 2])) {
+        let (contacts, fragments) = (Contacts::new(&self.genome, self.recipe.seed), Rng::new(self.recipe.seed, "hi-c"));
+        let mut mates = <[Read; 2]>::default();
+        for pair in pairs {
+            let (_, mut rng) = original_of(pair, fragments, hic::DUPLICATES);
+            let insert = contacts.fragment(self.insert_len(&mut rng), &mut rng);
+            self.read_both_ends(&insert, 0, &mut mates, &mut fragments.child(pair));
+            visit(pair, &mates);
         }
+    }
+
+    fn read_both_ends(&self, insert: &[u8], forward: usize, mates: &mut [Read; 2], rng: &mut Rng) {
+        self.call_bases(insert.iter().copied(), forward, &mut mates[forward], rng);
+        self.call_bases(reverse_complement(insert), 1 - forward, &mut mates[1 - forward], rng);
+    }
+
+    /// Gives the fragment that a pair reads, and which mate reads it forwards.
+    fn plant_fragment<'a>(&self, plant: &PlantRecipe, pair: u64, buffer: &'a mut Vec<u8>) -> (&'a [u8], usize) {
+        let (pair, mut rng) = original_of(pair, self.fragments, plant.duplicates);
         let len = self.insert_len(&mut rng);
         let organelles = self.genome.organelles.as_ref().filter(|_| rng.bernoulli(plant.organelles));
         loop {
             let (sequence, start) = match organelles.map(|organelles| organelles.place(&mut rng)) {
-                Some((organelle, start)) => (self.genome.ploidy() + organelle, start),
+                Some((organelle, start)) => (self.genome.karyotype.count() + organelle, start),
                 None => self.place(pair, len, &mut rng),
             };
             let insert =
@@ -153,15 +165,15 @@ impl Simulation {
     /// Chooses the chromosome and the start of any fragment. A fragment that would reach past the end of the chromosome
     /// is moved inwards, so that the ends are covered too.
     fn place_anywhere(&self, pair: u64, len: u64, rng: &mut Rng) -> (u64, u64) {
-        let chromosome_len = self.genome.chromosome_len();
-        let total = chromosome_len * self.genome.ploidy();
+        let subgenome_len = self.genome.subgenome_len();
+        let total = subgenome_len * self.genome.ploidy();
         let even = if self.recipe.sorted {
             ((u128::from(pair) * u128::from(total) + u128::from(rng.below(total))) / u128::from(self.pairs())) as u64
         } else {
             rng.below(total)
         };
         let middle = self.apply_coverage_bias(even, total).min(total - 1);
-        (middle / chromosome_len, (middle % chromosome_len).saturating_sub(len / 2).min(chromosome_len - len))
+        self.genome.place_round(middle / subgenome_len, middle % subgenome_len, len)
     }
 
     /// Makes coverage uneven by moving positions towards one end of their window. Their order is kept, so that sorted
@@ -189,4 +201,15 @@ impl Simulation {
             read.miscall(rng.index(len), rng);
         }
     }
+}
+
+/// Gives the first pair that read this pair's fragment, and the generator of that fragment. A PCR duplicate takes the fragment of an
+/// earlier pair, which may itself be a duplicate.
+fn original_of(mut pair: u64, fragments: Rng, duplicates: f64) -> (u64, Rng) {
+    let mut rng = fragments.child(pair).child(0);
+    while rng.bernoulli(duplicates) && pair > 0 {
+        pair = rng.below(pair);
+        rng = fragments.child(pair).child(0);
+    }
+    (pair, rng)
 }

@@ -97,11 +97,12 @@ pub fn verify_contigs(
 
 /// Looks for `sample` random places of the genome's chromosomes in all contigs.
 pub fn cover_genome(genome: &Genome, files: &[PathBuf], sample: usize) -> Result<Coverage> {
-    ensure!(genome.chromosome_len() > 2 * PLACE_LEN, "the genome is too small to be sampled");
+    ensure!(genome.subgenome_len() > 2 * PLACE_LEN, "the genome is too small to be sampled");
     let (mut rng, mut patterns) = (Rng::new(0, "places"), Vec::new());
     for place in 0..sample {
         // An indel may shorten a haplotype, so twice the length is computed.
-        let (chromosome, start) = (rng.below(genome.ploidy()), rng.below(genome.chromosome_len() - 2 * PLACE_LEN));
+        let (subgenome, start) = (rng.below(genome.ploidy()), rng.below(genome.subgenome_len() - 2 * PLACE_LEN));
+        let (chromosome, start) = genome.place_round(subgenome, start + PLACE_LEN, 2 * PLACE_LEN);
         let haplotypes = genome.haplotypes().map(|it| genome.alleles(chromosome, start..start + 2 * PLACE_LEN, it));
         patterns.extend(haplotypes.filter_map(|letters| Some((place, letters.get(..PLACE_LEN as usize)?.to_vec()))));
     }

@@ -2,10 +2,11 @@
 //!
 //! [`nuclear`] lays out nested transposons, [`organelles`] adds a plastid and a mitochondrion, [`variants`] makes two
 //! haplotypes of each chromosome, and [`qualities`] draws quality scores and then errors that follow them. Like the
-//! rest of the simulator, they compute any part from its position alone.
+//! rest of the simulator, they compute any part from its position alone. The profile `cereal` lays [`patches`] over that.
 
 pub mod nuclear;
 pub mod organelles;
+pub mod patches;
 pub mod qualities;
 pub mod variants;
 

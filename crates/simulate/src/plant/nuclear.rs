@@ -13,11 +13,12 @@
 //! in every F^(1/3). F grows with the genome, but only up to 4,096, so the largest family has about 700 copies in 20 Mb
 //! and about 100,000 in 16 Gb.
 
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 
 use super::{append_words, random_word};
 use crate::Recipe;
+use crate::genome::{RepeatCopy, satellite_arrays};
 use crate::random::{Binomial, Rng};
 use crate::strand::reverse_complement_in_place;
 use crate::words::{SATELLITE_AGE, WORD_BASES, substitute};
@@ -27,6 +28,9 @@ const ARRAY_BASES: u64 = 8192;
 const TARGET_SITE_BASES: u64 = 5;
 const MOST_FAMILIES: f64 = 4096.0;
 const SUBFAMILIES: u64 = 16;
+/// The young copies of the profile `cereal` belong to this many subfamilies, and are at most this old.
+const ACTIVE_SUBFAMILIES: u64 = 2;
+const YOUNG_AGE: f64 = 0.002;
 /// Substitutions per base between a subfamily and its family.
 const SUBFAMILY_AGE: f64 = 0.02;
 /// A copy has about one indel for this many substitutions.
@@ -37,6 +41,8 @@ const LONGEST_INDEL: u64 = 15;
 pub struct Nucleus {
     recipe: Recipe,
     family_count: f64,
+    /// One period of each satellite.
+    arrays: Vec<Vec<u64>>,
     subfamily_substitutions: Binomial,
     drift: Binomial,
     ancestor: Rng,
@@ -80,6 +86,7 @@ impl Nucleus {
         Self {
             recipe: recipe.clone(),
             family_count: (recipe.genome_size as f64 / 1e6 * recipe.families_per_mb).clamp(4.0, MOST_FAMILIES),
+            arrays: satellite_arrays(recipe),
             subfamily_substitutions: Binomial::new(WORD_BASES as usize, SUBFAMILY_AGE),
             drift: Binomial::new(WORD_BASES as usize, recipe.divergence / 2.0),
             ancestor: Rng::new(recipe.seed, "ancestor"),
@@ -89,23 +96,28 @@ impl Nucleus {
         }
     }
 
-    /// Appends a stretch of a chromosome. `arrays` holds one period of each satellite.
-    pub fn append(&self, chromosome: u64, range: Range<u64>, arrays: &[Vec<u64>], out: &mut Vec<u8>) {
+    /// Appends a stretch of a chromosome.
+    pub fn append(&self, chromosome: u64, range: Range<u64>, out: &mut Vec<u8>) {
         for tile in range.start / TILE_BASES..range.end.div_ceil(TILE_BASES) {
             let mut position = tile * TILE_BASES;
             for segment in self.tile(chromosome, tile) {
                 let (from, to) = (range.start.max(position), range.end.min(position + segment.len));
                 if from < to {
                     let start = segment.start + from - position;
-                    self.append_element(chromosome, &segment, start..start + to - from, arrays, out);
+                    self.append_element(chromosome, &segment, start..start + to - from, out);
                 }
                 position += segment.len;
             }
         }
     }
 
-    /// Writes a line of BED for each part of a repeat. The parts of one copy have the same number in the last column.
-    pub fn write_repeats(&self, chromosome: u64, len: u64, out: &mut impl Write) -> io::Result<()> {
+    /// Visits each part of a repeat.
+    pub fn visit_repeats(
+        &self,
+        chromosome: u64,
+        len: u64,
+        mut visit: impl FnMut(RepeatCopy) -> io::Result<()>,
+    ) -> io::Result<()> {
         for tile in 0..len.div_ceil(TILE_BASES) {
             let mut end = tile * TILE_BASES;
             for Segment { mut element, len: segment_len, .. } in self.tile(chromosome, tile) {
@@ -116,11 +128,8 @@ impl Nucleus {
                     Origin::Satellite { family } => format!("satellite_{family}"),
                     Origin::Transposon { family, .. } => format!("transposon_{family}"),
                 };
-                let (score, strand) = ((element.age * 1e3).round(), if element.reversed { '-' } else { '+' });
-                if start < end {
-                    let (number, copy) = (chromosome + 1, element.rng.word());
-                    writeln!(out, "chr{number}\t{start}\t{end}\t{name}\t{score}\t{strand}\t{copy:x}")?;
-                }
+                let copy = Some(element.rng.word());
+                visit(RepeatCopy { name, range: start..end, age: element.age, reversed: element.reversed, copy })?;
             }
         }
         Ok(())
@@ -154,12 +163,18 @@ impl Nucleus {
         while len < TILE_BASES {
             let rarity = rng.unit();
             let family = (rarity * rarity * rarity * self.family_count) as u64;
-            let origin = Origin::Transposon { family, subfamily: rng.below(SUBFAMILIES) };
+            let subfamily = rng.below(SUBFAMILIES);
             let (ltr, internal) = self.family_shape(family);
             // The last copy is cut short to fit, like the many truncated copies in a real genome.
             let copy_len = (2 * ltr + internal).min(TILE_BASES - len);
             let oldness = (TILE_BASES - len - rng.below(copy_len)) as f64 / room;
-            let copy = whole(origin, copy_len, transposon_age * (0.04 + 0.96 * oldness * oldness), inherited, rng);
+            let (subfamily, age) = match self.recipe.cereal.map(|cereal| oldness / cereal.young_transposons) {
+                Some(among_young @ ..1.0) => {
+                    (subfamily % ACTIVE_SUBFAMILIES, YOUNG_AGE * (1.5 * among_young - 0.5).max(0.0))
+                }
+                _ => (subfamily, transposon_age * (0.04 + 0.96 * oldness * oldness)),
+            };
+            let copy = whole(Origin::Transposon { family, subfamily }, copy_len, age, inherited, rng);
             let target_site = TARGET_SITE_BASES.min(TILE_BASES - len - copy_len);
             len += insert(&mut segments, rng.below(len), copy, target_site);
         }
@@ -176,14 +191,14 @@ impl Nucleus {
     ///
     /// The element is made of blocks of equal length, each of which is copied from its origin with a small random
     /// shift. Where the shift changes there is a deletion or a tandem duplication.
-    fn append_element(&self, chromosome: u64, of: &Segment, range: Range<u64>, arrays: &[Vec<u64>], out: &mut Vec<u8>) {
+    fn append_element(&self, chromosome: u64, of: &Segment, range: Range<u64>, out: &mut Vec<u8>) {
         let Segment { element, element_len, .. } = *of;
         let range = if element.reversed { element_len - range.end..element_len - range.start } else { range };
         let [mut phase, shifts, changes] = [0, 1, 2].map(|purpose| element.rng.child(purpose));
         let drift = self.chromosomes.child(chromosome).child(phase.word());
         let substitutions = Binomial::new(WORD_BASES as usize, element.age);
         let word = |at| {
-            let word = substitute(self.origin_word(element.origin, at, arrays), &substitutions, &mut changes.child(at));
+            let word = substitute(self.origin_word(element.origin, at), &substitutions, &mut changes.child(at));
             if element.inherited { substitute(word, &self.drift, &mut drift.child(at)) } else { word }
         };
         let block_len = (SUBSTITUTIONS_PER_INDEL / element.age).min(1e15) as u64;
@@ -200,10 +215,13 @@ impl Nucleus {
         }
     }
 
-    fn origin_word(&self, origin: Origin, at: u64, arrays: &[Vec<u64>]) -> u64 {
+    fn origin_word(&self, origin: Origin, at: u64) -> u64 {
         match origin {
             Origin::Ancestor { tile } => random_word(self.ancestor.child(tile), at),
-            Origin::Satellite { family } => arrays[family as usize][at as usize % arrays[family as usize].len()],
+            Origin::Satellite { family } => {
+                let array = &self.arrays[family as usize];
+                array[at as usize % array.len()]
+            }
             Origin::Transposon { family, subfamily } => {
                 // The sequence starts again after the internal region, which makes the second LTR.
                 let (ltr, internal) = self.family_shape(family);
@@ -246,7 +264,7 @@ mod tests {
         let (ltr, internal) = nucleus.family_shape(0);
         let (origin, len) = (Origin::Transposon { family: 0, subfamily: 0 }, 2 * ltr + internal);
         let element = Element { origin, reversed: false, age, inherited: false, rng: Rng::new(1, "test") };
-        nucleus.append_element(0, &Segment { element, element_len: len, start: 0, len }, 0..len, &[], &mut letters);
+        nucleus.append_element(0, &Segment { element, element_len: len, start: 0, len }, 0..len, &mut letters);
         letters
     }
 

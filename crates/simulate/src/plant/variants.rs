@@ -4,6 +4,8 @@
 //! the union that one haplotype lacks. The variants in each window of 32 bases follow from the window's number, so a
 //! haplotype can be read from any position without knowing the indels before it.
 
+use std::ops::Range;
+
 use thresh_dna::{LETTERS, base_of};
 
 use crate::Recipe;
@@ -13,6 +15,11 @@ const WINDOW: u64 = 32;
 /// The share of variants that are indels.
 const INDEL_SHARE: f64 = 0.1;
 const LONGEST_INDEL: u64 = 20;
+/// In the profile `cereal`, a haplotype also lacks stretches as long as a transposon: at most one in so many windows, and of so many.
+const STRUCTURAL_SPACING: u64 = 2048;
+const STRUCTURAL_WINDOWS: Range<u64> = 8..320;
+/// The share of variants that are such stretches.
+const STRUCTURAL_SHARE: f64 = 0.0005;
 /// The IUPAC letter for each two bases.
 const EITHER: [&[u8; 4]; 4] = [b"AMRW", b"MCSY", b"RSGK", b"WYKT"];
 
@@ -29,7 +36,9 @@ pub enum Alleles {
 pub struct Variants {
     snps: Binomial,
     indel_probability: f64,
+    structural_probability: f64,
     rng: Rng,
+    structural: Rng,
 }
 
 impl Variants {
@@ -37,8 +46,32 @@ impl Variants {
         Self {
             snps: Binomial::new(WINDOW as usize, heterozygosity * (1.0 - INDEL_SHARE)),
             indel_probability: heterozygosity * INDEL_SHARE * WINDOW as f64,
+            structural_probability: recipe
+                .cereal
+                .map_or(0.0, |_| heterozygosity * STRUCTURAL_SHARE * (STRUCTURAL_SPACING * WINDOW) as f64),
             rng: Rng::new(recipe.seed, "variants"),
+            structural: Rng::new(recipe.seed, "structural variants"),
         }
+    }
+
+    /// Gives the offsets in a window that one haplotype lacks, and that haplotype. `rng` is the window's.
+    fn indel(&self, chromosome: u64, window: u64, rng: &mut Rng) -> Option<(Range<u64>, Alleles)> {
+        // An indel avoids its first window's first base, so that two never touch.
+        let mut structural = self.structural.child(chromosome).child(window / STRUCTURAL_SPACING);
+        if structural.bernoulli(self.structural_probability) {
+            let windows =
+                STRUCTURAL_WINDOWS.start + structural.below(STRUCTURAL_WINDOWS.end - STRUCTURAL_WINDOWS.start);
+            let (first, window) = (structural.below(STRUCTURAL_SPACING - windows), window % STRUCTURAL_SPACING);
+            if (first..first + windows).contains(&window) {
+                return Some((u64::from(window == first)..WINDOW, Alleles::Haplotype(structural.below(2))));
+            }
+        }
+        rng.bernoulli(self.indel_probability).then(|| {
+            let len = 1 + u64::from(rng.word().trailing_zeros()) + rng.below(8) / 7 * rng.below(LONGEST_INDEL);
+            let len = len.min(LONGEST_INDEL);
+            let first = 1 + rng.below(WINDOW - len);
+            (first..first + len, Alleles::Haplotype(rng.below(2)))
+        })
     }
 
     /// Turns the letters of the union from `start` on into those of the given alleles.
@@ -49,13 +82,9 @@ impl Variants {
             let index = |offset| Some(window * WINDOW + offset).filter(|at| (start..end).contains(at));
             // One bit for each position of the window that already has a variant.
             let mut taken = 0u64;
-            if rng.bernoulli(self.indel_probability) {
-                let len = 1 + u64::from(rng.word().trailing_zeros()) + rng.below(8) / 7 * rng.below(LONGEST_INDEL);
-                let len = len.min(LONGEST_INDEL);
-                // It avoids the window's first base, so that two indels never touch.
-                let (first, lacking) = (1 + rng.below(WINDOW - len), Alleles::Haplotype(rng.below(2)));
-                taken = ((1 << len) - 1) << first;
-                for at in (first..first + len).filter_map(index) {
+            if let Some((offsets, lacking)) = self.indel(chromosome, window, &mut rng) {
+                taken = (1 << offsets.end) - (1 << offsets.start);
+                for at in offsets.filter_map(index) {
                     let letter = &mut letters[(at - start) as usize];
                     if alleles == Alleles::Both {
                         letter.make_ascii_lowercase();

@@ -10,6 +10,8 @@ use tempfile::TempDir;
 use thresh_simulate::{Args, ProbeKind, Profile, Recipe, Shard, Simulation, Truth, cover_genome, verify_contigs};
 use xxhash_rust::xxh3::xxh3_64;
 
+mod cereal;
+mod chromosomes;
 mod plant;
 
 #[derive(Parser)]
@@ -42,6 +44,12 @@ fn text(path: impl AsRef<Path>) -> String {
     }
     flate2::read::MultiGzDecoder::new(&bytes[..]).read_to_string(&mut text).unwrap();
     text
+}
+
+/// Gives the name and the letters of each sequence of a FASTA file.
+fn fasta(path: impl AsRef<Path>) -> Vec<(String, String)> {
+    let record = |(name, lines): (&str, &str)| (name.to_owned(), lines.replace('\n', ""));
+    text(path).split('>').filter_map(|text| text.split_once('\n')).map(record).collect()
 }
 
 fn sorted_reads<'a>(dirs: impl IntoIterator<Item = &'a TempDir>) -> Vec<String> {

@@ -1,7 +1,12 @@
 //! Long reads of the chromosomes, like those of PacBio HiFi or of Oxford Nanopore.
 //!
 //! Each read has an error rate of its own, which its quality scores state. Most errors are indels, above all in runs of one base.
-//! They are independent between reads, so a consensus of real reads is worse than one of these.
+//! They are independent between reads, so a consensus of real reads is worse than one of these. The profile `cereal` adds [`flaws`]
+//! that are not, and reads of the organelles.
+
+mod flaws;
+
+use std::ops::Range;
 
 use crate::random::Rng;
 use crate::strand::reverse_complement_in_place;
@@ -27,13 +32,25 @@ pub(crate) struct LongReads<'a> {
     pub technology: Technology,
     /// The bases that are read for each base of the genome.
     pub coverage: f64,
+    /// The mean rate of errors, if it is not the technology's.
+    pub error_rate: Option<f64>,
 }
 
 impl LongReads<'_> {
     /// The number of reads. Those that would reach past the end of a chromosome are shorter.
     pub fn count(&self) -> u64 {
         let genome = self.simulation.genome();
-        (self.coverage * genome.ploidy() as f64 * (genome.chromosome_len() as f64 / MEAN_LEN + 1.0)) as u64
+        let ends = self.simulation.recipe().chromosomes as f64;
+        let nuclear = self.coverage * genome.ploidy() as f64 * (genome.subgenome_len() as f64 / MEAN_LEN + ends);
+        (nuclear / (1.0 - self.organelle_share())) as u64
+    }
+
+    fn is_flawed(&self) -> bool {
+        self.simulation.recipe().cereal.is_some()
+    }
+
+    fn organelle_share(&self) -> f64 {
+        self.simulation.recipe().plant.filter(|_| self.is_flawed()).map_or(0.0, |plant| plant.organelles)
     }
 
     /// Appends the FASTQ record of the read with this number.
@@ -43,28 +60,67 @@ impl LongReads<'_> {
             Technology::Hifi => (MEAN_LEN * (0.5 + (rng.unit() + rng.unit()) / 2.0), 0.002),
             Technology::Nanopore => (1000.0 + 4.0 * (MEAN_LEN - 1000.0) * rng.unit() * rng.unit(), 0.03),
         };
-        let (len, rate) = (len as u64, mean_rate * (0.5 + rng.unit()));
+        let draw = rng.unit();
+        // Real HiFi reads range from under a tenth of the mean rate to several times it, with the number of passes.
+        let is_spread = self.is_flawed() && self.technology == Technology::Hifi;
+        let factor = if is_spread { 0.1 + 3.6 * draw * draw * draw } else { 0.5 + draw };
+        let (len, rate) = (len as u64, self.error_rate.unwrap_or(mean_rate) * factor);
         let first = if rng.bernoulli(CHIMERAS) { 1 + rng.below(len) } else { len };
         let parts = [first, len - first].into_iter().filter(|&part| part > 0);
-        let truth = Vec::from_iter(parts.flat_map(|part| self.fragment(part, &mut rng)));
+        let mut truth = Vec::from_iter(parts.flat_map(|part| self.fragment(part, &mut rng)));
+        if self.is_flawed() {
+            flaws::leave_adapter(&mut truth, &mut rng);
+            truth = flaws::add_recurring_errors(&truth, &mut rng);
+        }
         let letters = self.miscall(&truth, rate, &mut rng);
         // Each score is a tenth of a power of ten. A logarithm would not be the same on every machine.
-        let score =
-            std::iter::successors(Some(0.891), |bound| Some(bound * 0.794)).take_while(|&bound| bound > rate).count();
+        let score = std::iter::successors(Some(0.891), |bound| Some(bound * 0.794))
+            .take_while(|&bound| bound > rate)
+            .take(93)
+            .count();
         out.extend_from_slice(format!("@long{number}\n").as_bytes());
         out.extend(letters.iter().chain(b"\n+\n"));
-        out.extend(letters.iter().map(|_| b'!' + score as u8).chain([b'\n']));
+        out.extend(letters.iter().map(|_| if is_spread { flaws::score(rate, &mut rng) } else { b'!' + score as u8 }));
+        out.push(b'\n');
     }
 
     fn fragment(&self, len: u64, rng: &mut Rng) -> Vec<u8> {
+        loop {
+            let letters = self.molecule(len, rng);
+            if !self.is_flawed() || rng.bernoulli(flaws::yield_of(&letters)) {
+                return letters;
+            }
+        }
+    }
+
+    fn molecule(&self, len: u64, rng: &mut Rng) -> Vec<u8> {
         let genome = self.simulation.genome();
-        let end = 1 + rng.below(genome.chromosome_len() + len - 1);
-        let range = end.saturating_sub(len)..end.min(genome.chromosome_len());
-        let mut letters = genome.alleles(rng.below(genome.ploidy()), range, Alleles::Haplotype(rng.below(2)));
+        let organelles =
+            genome.organelles.as_ref().filter(|_| self.is_flawed() && rng.bernoulli(self.organelle_share()));
+        let (sequence, range) = match organelles {
+            Some(organelles) => {
+                let (number, start) = organelles.place(rng);
+                (genome.karyotype.count() + number, start..start + len.min(organelles.len(number)))
+            }
+            None => self.place(len, rng),
+        };
+        let mut letters = genome.alleles(sequence, range, Alleles::Haplotype(rng.below(2)));
         if rng.bernoulli(0.5) {
             reverse_complement_in_place(&mut letters);
         }
         letters
+    }
+
+    /// Draws the part of a chromosome that a molecule covers. Every end is as likely, also those beyond the chromosome's own.
+    fn place(&self, len: u64, rng: &mut Rng) -> (u64, Range<u64>) {
+        let (genome, chromosomes) = (self.simulation.genome(), self.simulation.recipe().chromosomes);
+        let mut end = 1 + rng.below(genome.subgenome_len() + chromosomes * (len - 1));
+        let mut chromosome = rng.below(genome.ploidy()) * chromosomes;
+        while end >= genome.karyotype.len(chromosome) + len {
+            end -= genome.karyotype.len(chromosome) + len - 1;
+            chromosome += 1;
+        }
+        (chromosome, end.saturating_sub(len)..end.min(genome.karyotype.len(chromosome)))
     }
 
     fn miscall(&self, truth: &[u8], rate: f64, rng: &mut Rng) -> Vec<u8> {
