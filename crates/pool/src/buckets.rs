@@ -11,6 +11,7 @@
 //! Tasks are expected to read the buckets in ascending order. Each read therefore asks the disk for a later bucket too.
 
 use std::io;
+use std::panic::Location;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
@@ -20,6 +21,7 @@ use thresh_dna::prefetch;
 
 use crate::file::Extent;
 use crate::groups::{Group, Groups};
+use crate::ledger::Origin;
 use crate::pages::SMALL_PAGE;
 use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
@@ -50,6 +52,7 @@ pub struct Buckets {
     /// The address at which each is likely to get its next records.
     tails: Vec<AtomicUsize>,
     pool: Arc<Pool>,
+    origin: Origin,
     priority: Priority,
     /// The size of every chunk, or `None` if chunks grow with their bucket.
     chunk_bytes: Option<usize>,
@@ -66,6 +69,7 @@ pub struct Buckets {
 
 struct Shared {
     pool: Arc<Pool>,
+    origin: Origin,
     content: Mutex<Content>,
 }
 
@@ -83,8 +87,10 @@ struct Content {
 
 impl Buckets {
     /// So many empty buckets of any size, with the priority [`Priority::High`].
+    #[track_caller]
     pub fn new(count: usize, pool: &Arc<Pool>) -> Self {
-        let bucket = |_| Arc::new(Shared { pool: pool.clone(), content: Mutex::default() });
+        let origin = Location::caller();
+        let bucket = |_| Arc::new(Shared { pool: pool.clone(), origin, content: Mutex::default() });
         let share = |buffers: usize| usize::try_from(pool.limit() / 4 / buffers.max(1) as u64).unwrap_or(usize::MAX);
         let are_too_many = count > MOST_UNGROUPED && share(count) < WRITE_BUFFER_BYTES.0;
         let groups = are_too_many.then(|| Box::new(Groups::of(count, pool)));
@@ -93,6 +99,7 @@ impl Buckets {
             buckets: (0..count).map(bucket).collect(),
             tails: (0..count).map(|_| AtomicUsize::new(0)).collect(),
             pool: pool.clone(),
+            origin,
             priority: Priority::High,
             chunk_bytes: None,
             write_buffer_bytes: share(buffers).clamp(WRITE_BUFFER_BYTES.0, WRITE_BUFFER_BYTES.1),
@@ -108,6 +115,7 @@ impl Buckets {
     ///
     /// Their chunks are large and all of one size. The records of each are followed by `padding` readable bytes, for
     /// readers that load whole words.
+    #[track_caller]
     pub fn for_bulk(count: usize, expected_bytes: u64, padding: usize, pool: &Arc<Pool>) -> Self {
         // Half of each bucket's last chunk is wasted, and every bucket should get a chunk before the pool is full.
         let bytes = (expected_bytes / 8).min(pool.limit() / count.max(1) as u64 / 16) as usize;
@@ -168,7 +176,7 @@ impl Buckets {
             None => return Ok(false),
         }
         if !content.append(records) {
-            content.spilled.push(self.pool.spill(&[records, &vec![0; self.padding]].concat())?);
+            content.spilled.push(self.pool.spill(&[records, &vec![0; self.padding]].concat(), self.origin)?);
         }
         if !std::mem::replace(&mut content.is_registered, true) {
             self.pool.register(shared, Queue::of(self.priority));
@@ -188,7 +196,7 @@ impl Buckets {
     fn ready_write_buffer(&self, content: &mut Content, bytes: usize) -> io::Result<()> {
         if let Some(last) = content.chunks.last_mut().filter(|last| last.bytes.capacity() >= self.write_buffer_bytes) {
             if last.len > 0 {
-                content.spilled.push(self.pool.spill(last.padded())?);
+                content.spilled.push(self.pool.spill(last.padded(), self.origin)?);
                 last.len = 0;
             }
             return Ok(());
@@ -404,10 +412,10 @@ impl Evictable for Shared {
             }
             match &chunks[first..evicted] {
                 _ if bytes == 0 => {}
-                [chunk] => spilled.push(self.pool.spill(chunk.padded())?),
+                [chunk] => spilled.push(self.pool.spill(chunk.padded(), self.origin)?),
                 [earlier @ .., last] => {
                     let parts: Vec<_> = earlier.iter().map(Chunk::records).chain([last.padded()]).collect();
-                    spilled.push(self.pool.spill(&parts.concat())?);
+                    spilled.push(self.pool.spill(&parts.concat(), self.origin)?);
                 }
                 [] => unreachable!("at least one chunk was chosen"),
             }

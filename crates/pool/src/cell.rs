@@ -4,12 +4,14 @@ use std::borrow::Cow;
 use std::io;
 use std::marker::PhantomData;
 use std::ops::Deref;
+use std::panic::Location;
 use std::sync::Arc;
 
 use bytemuck::Pod;
 use parking_lot::Mutex;
 
 use crate::file::Extent;
+use crate::ledger::Origin;
 use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
 /// A value that can be written to disk and read back by the same process.
@@ -61,6 +63,7 @@ pub struct SpillCell<T>(Arc<Shared<T>>);
 struct Shared<T> {
     pool: Arc<Pool>,
     priority: Priority,
+    origin: Origin,
     state: Mutex<State<T>>,
 }
 
@@ -75,23 +78,27 @@ struct State<T> {
 
 impl<T: Spill> SpillCell<T> {
     /// Keeps a value that will be used often, with the priority [`Priority::High`].
+    #[track_caller]
     pub fn new(value: T, pool: &Arc<Pool>) -> io::Result<Self> {
         Self::with_priority(value, Priority::High, pool)
     }
 
     /// Keeps a value with a low or a high priority.
+    #[track_caller]
     pub fn with_priority(value: T, priority: Priority, pool: &Arc<Pool>) -> io::Result<Self> {
         assert!(priority < Priority::Working, "working memory cannot be spilled");
         let state = Mutex::new(State { memory: None, disk: None, queue: None });
-        let mut cell = Self(Arc::new(Shared { pool: pool.clone(), priority, state }));
+        let mut cell = Self(Arc::new(Shared { pool: pool.clone(), priority, origin: Location::caller(), state }));
         cell.put(value)?;
         Ok(cell)
     }
 
     /// Writes a value to disk at once, because it would be evicted before it is read.
+    #[track_caller]
     pub fn on_disk(value: &T, pool: &Arc<Pool>) -> io::Result<Self> {
-        let state = Mutex::new(State { memory: None, disk: Some(pool.spill(&value.to_bytes())?.into()), queue: None });
-        Ok(Self(Arc::new(Shared { pool: pool.clone(), priority: Priority::Low, state })))
+        let origin = Location::caller();
+        let state = Mutex::new(State { memory: None, disk: Some(pool.spill(&value.to_bytes(), origin)?.into()), queue: None });
+        Ok(Self(Arc::new(Shared { pool: pool.clone(), priority: Priority::Low, origin, state })))
     }
 
     /// Lends the value. If it is on disk it stays there, and also in the memory that it is read into, until that is wanted.
@@ -109,7 +116,7 @@ impl<T: Spill> SpillCell<T> {
             State { memory: Some(value), .. } => return Ok(Loaded::new(value.clone())),
             State { disk, .. } => disk.clone().ok_or_else(lost)?,
         };
-        let (Shared { pool, priority, state }, (value, working)) = (&*self.0, self.load(&extent)?);
+        let (Shared { pool, priority, state, .. }, (value, working)) = (&*self.0, self.load(&extent)?);
         drop(working);
         let Some(reservation) = may_stay.then(|| pool.try_reserve(value.reserved_bytes(), *priority)).flatten() else {
             let working = pool.reserve(value.heap_bytes())?;
@@ -152,11 +159,11 @@ impl<T: Spill> SpillCell<T> {
     }
 
     fn put(&mut self, value: T) -> io::Result<()> {
-        let Shared { pool, priority, state } = &*self.0;
+        let Shared { pool, priority, origin, state } = &*self.0;
         let bytes = value.reserved_bytes();
         let reservation = if bytes == 0 { Some(pool.count(0, *priority)) } else { pool.try_reserve(bytes, *priority) };
         let Some(reservation) = reservation else {
-            let extent = pool.spill(&value.to_bytes())?;
+            let extent = pool.spill(&value.to_bytes(), origin)?;
             state.lock().disk = Some(extent.into());
             return Ok(());
         };
@@ -189,7 +196,7 @@ impl<T: Spill> Evictable for Shared<T> {
         match (&state.memory, &state.disk) {
             // Evicting a value that is lent would free nothing.
             (Some(value), _) if Arc::strong_count(value) > 1 => return Ok(false),
-            (Some(value), None) => state.disk = Some(self.pool.spill(&value.0.to_bytes())?.into()),
+            (Some(value), None) => state.disk = Some(self.pool.spill(&value.0.to_bytes(), self.origin)?.into()),
             _ => (),
         }
         (state.memory, state.queue) = (None, None);

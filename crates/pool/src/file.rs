@@ -22,6 +22,7 @@ use std::sync::{Arc, OnceLock};
 use bytemuck::Pod;
 use parking_lot::Mutex;
 
+use crate::ledger::Account;
 use crate::ranges::FreeRanges;
 
 /// Extents are whole blocks of the file system, since writing part of a block would have to read the rest first.
@@ -104,7 +105,7 @@ impl SpillFile {
             offset
         };
         // The extent exists before the write, so that a write that fails frees its range too.
-        let extent = Extent { file: self.clone(), offset, len: bytes.len(), checksum: crc32fast::hash(bytes) };
+        let extent = Extent { file: self.clone(), offset, len: bytes.len(), checksum: crc32fast::hash(bytes), account: None };
         let written = self.write_blocks(bytes, offset);
         self.writers.fetch_sub(1, Relaxed);
         written.map_err(|error| self.explain(error))?;
@@ -167,9 +168,16 @@ pub struct Extent {
     offset: u64,
     len: usize,
     checksum: u32,
+    account: Option<Arc<Account>>,
 }
 
 impl Extent {
+    pub(crate) fn charged_to(mut self, account: Arc<Account>) -> Self {
+        account.written.fetch_add(self.len as u64, Relaxed);
+        self.account = Some(account);
+        self
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -191,6 +199,7 @@ impl Extent {
         let (file, count) = (self.file.open()?, self.len / size_of::<T>());
         items.clear();
         items.reserve_exact(count);
+        self.account.iter().for_each(|account| _ = account.read.fetch_add(self.len as u64, Relaxed));
         let mut filled = 0;
         while filled < self.len {
             let (room, offset) = (items.as_mut_ptr().wrapping_byte_add(filled), self.offset + filled as u64);

@@ -29,6 +29,7 @@ mod cell;
 mod file;
 mod groups;
 mod heap;
+mod ledger;
 mod pages;
 mod pool;
 mod ranges;

@@ -13,6 +13,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::file::{Extent, SpillFiles};
+use crate::ledger::{Ledger, Origin};
 
 static IS_PROCESS_FULL: AtomicBool = AtomicBool::new(false);
 
@@ -71,13 +72,14 @@ pub struct Pool {
     /// The containers that hold memory, by their [`Queue`]. The last in a list is evicted first.
     evictable: [Mutex<Vec<Weak<dyn Evictable>>>; 4],
     files: SpillFiles,
+    ledger: Ledger,
 }
 
 impl Pool {
     /// A pool of `limit` bytes, which spills to files in `spill_dir`.
     pub fn new(limit: u64, spill_dir: impl Into<PathBuf>) -> Arc<Self> {
-        let (reserved, working, evictable) = Default::default();
-        Arc::new(Self { limit, reserved, working, evictable, files: SpillFiles::new(spill_dir.into()) })
+        let (reserved, working, evictable, ledger) = Default::default();
+        Arc::new(Self { limit, reserved, working, evictable, files: SpillFiles::new(spill_dir.into()), ledger })
     }
 
     /// Has it spill to a second folder whatever the first has no room for.
@@ -104,6 +106,11 @@ impl Pool {
     /// The bytes that have ever been written to disk.
     pub fn spilled_bytes(&self) -> u64 {
         self.files.written_bytes()
+    }
+
+    /// Logs at the level `trace` what has gone to and from disk since the last call, as that of a `phase`.
+    pub fn log_spills(&self, phase: &str) {
+        self.ledger.log(phase);
     }
 
     /// Whether more than half of the pool is in use, or it has been full before.
@@ -196,8 +203,8 @@ impl Pool {
         list.push(Arc::downgrade(container) as _);
     }
 
-    pub(crate) fn spill(&self, bytes: &[u8]) -> io::Result<Extent> {
-        self.files.write(bytes)
+    pub(crate) fn spill(&self, bytes: &[u8], origin: Origin) -> io::Result<Extent> {
+        Ok(self.files.write(bytes)?.charged_to(self.ledger.account(origin)))
     }
 }
 

@@ -115,6 +115,7 @@ pub struct Inbox {
 }
 
 impl Inbox {
+    #[track_caller]
     fn new(team: &Team, layout: BucketLayout) -> Self {
         let buckets = RecordBuckets::new(layout.buckets_per_node, team.pool());
         Self { layout, buckets: Arc::new(buckets), team_bytes: 0 }
@@ -123,6 +124,16 @@ impl Inbox {
     /// The layout of the shuffle that filled this.
     pub fn layout(&self) -> BucketLayout {
         self.layout
+    }
+
+    #[track_caller]
+    fn of_each<const N: usize>(team: &Team, layouts: [BucketLayout; N]) -> [Self; N] {
+        // A closure would hide the caller from the pool's ledger.
+        let mut inboxes = Vec::new();
+        for layout in layouts {
+            inboxes.push(Self::new(team, layout));
+        }
+        inboxes.try_into().ok().expect("there is one for each layout")
     }
 
     /// Whether no record is left on this node.
@@ -252,7 +263,7 @@ pub fn together<const SHUFFLES: usize, const NUMBERS: usize>(
     layouts: [BucketLayout; SHUFFLES],
     produce: impl FnOnce(&[Channel; SHUFFLES]) -> Result<[u64; NUMBERS]>,
 ) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
-    let inboxes = layouts.map(|layout| Inbox::new(team, layout));
+    let inboxes = Inbox::of_each(team, layouts);
     let stagings = Arc::new(Stagings::of(&inboxes));
     let volume = layouts.iter().map(|layout| layout.volume).fold(Volume::Light, Volume::max);
     let ((), sums) = team.exchange_summing(volume, stagings.clone(), |post| {
@@ -289,7 +300,7 @@ pub fn through_one<T: Serialize + DeserializeOwned, const SHUFFLES: usize, const
         sent.lock().drain(..).for_each(|(rank, message)| results[rank].0.push(message));
         Ok(results)
     })?;
-    let inboxes = layouts.map(|layout| Inbox::new(team, layout));
+    let inboxes = Inbox::of_each(team, layouts);
     let stagings = Stagings::of(&inboxes);
     messages.iter().try_for_each(|(tag, message)| stagings.accept(team.rank(), *tag, message))?;
     stagings.finish(inboxes, Sums(sums))

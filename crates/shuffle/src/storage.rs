@@ -16,11 +16,13 @@ pub struct RecordList {
 
 impl RecordList {
     /// Keeps some records. They should take no more than a few megabytes, since they are always read whole.
+    #[track_caller]
     pub fn new(records: Vec<Word>, pool: &Arc<Pool>) -> io::Result<Self> {
         Self::with_priority(records, Priority::High, pool)
     }
 
     /// Like [`RecordList::new`], with another priority for staying in memory.
+    #[track_caller]
     pub fn with_priority(mut records: Vec<Word>, priority: Priority, pool: &Arc<Pool>) -> io::Result<Self> {
         records.shrink_to_fit();
         Ok(Self { words: records.len(), cell: SpillCell::with_priority(records, priority, pool)? })
@@ -42,6 +44,7 @@ pub struct RecordBuckets(Buckets);
 
 impl RecordBuckets {
     /// Makes so many empty buckets.
+    #[track_caller]
     pub fn new(count: usize, pool: &Arc<Pool>) -> Self {
         Self(Buckets::new(count, pool))
     }

@@ -199,6 +199,7 @@ impl Reporter {
     }
 
     pub fn enter(&self, k: usize, phase: Phase) {
+        self.progress.pool.log_spills(self.progress.report.borrow().phase.name());
         self.update(|report| report.position += 1);
         self.update(|report| (report.k, report.phase, report.done, report.total) = (k, phase, 0, 0));
         self.progress.observer.enter(epoch_counter(self.epoch), k, phase);

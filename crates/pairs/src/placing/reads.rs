@@ -351,6 +351,7 @@ fn ask_last(
 }
 
 /// Keeps a list that is read once, and may as well go to disk before the index does.
+#[track_caller]
 fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result<SpillCell<Vec<T>>> {
     SpillCell::with_priority(list, Priority::Low, team.pool())
 }
