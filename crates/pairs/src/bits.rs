@@ -185,7 +185,7 @@ impl<'a> BitReader<'a> {
     pub fn take_with_similar<const N: usize>(&mut self, first_width: u32, widths: [u32; N]) -> (u64, u64) {
         let (bits, passed) = (self.peek(), N.ilog2() + first_width);
         let width = widths[bits as usize % N];
-        self.latest = lowest(self.latest + lowest((bits >> (passed % 64)) as u64, width), widths[N - 1]);
+        self.latest = lowest(self.latest.wrapping_add(lowest((bits >> (passed % 64)) as u64, width)), widths[N - 1]);
         self.position += (passed + width) as usize;
         (lowest(bits as u64 >> N.ilog2(), first_width), self.latest)
     }

@@ -93,32 +93,15 @@ impl<T: Spill> SpillCell<T> {
         Ok(cell)
     }
 
-    /// Writes a value to disk at once, because it would be evicted before it is read.
-    #[track_caller]
-    pub fn on_disk(value: &T, pool: &Arc<Pool>) -> io::Result<Self> {
-        let origin = Location::caller();
-        let state = Mutex::new(State { memory: None, disk: Some(pool.spill(&value.to_bytes(), origin)?.into()), queue: None });
-        Ok(Self(Arc::new(Shared { pool: pool.clone(), priority: Priority::Low, origin, state })))
-    }
-
     /// Lends the value. If it is on disk it stays there, and also in the memory that it is read into, until that is wanted.
     pub fn read(&self) -> io::Result<Loaded<'_, T>> {
-        self.lend(true)
-    }
-
-    /// The same for a value that would be evicted before it is read again. Its memory is freed at once, and so can take the next.
-    pub fn read_in_passing(&self) -> io::Result<Loaded<'_, T>> {
-        self.lend(false)
-    }
-
-    fn lend(&self, may_stay: bool) -> io::Result<Loaded<'_, T>> {
         let extent = match &*self.0.state.lock() {
             State { memory: Some(value), .. } => return Ok(Loaded::new(value.clone())),
             State { disk, .. } => disk.clone().ok_or_else(lost)?,
         };
         let (Shared { pool, priority, state, .. }, (value, working)) = (&*self.0, self.load(&extent)?);
         drop(working);
-        let Some(reservation) = may_stay.then(|| pool.try_reserve(value.reserved_bytes(), *priority)).flatten() else {
+        let Some(reservation) = pool.try_reserve(value.reserved_bytes(), *priority) else {
             let working = pool.reserve(value.heap_bytes())?;
             return Ok(Loaded::new(Arc::new((value, working))));
         };

@@ -105,7 +105,8 @@ impl SpillFile {
             offset
         };
         // The extent exists before the write, so that a write that fails frees its range too.
-        let extent = Extent { file: self.clone(), offset, len: bytes.len(), checksum: crc32fast::hash(bytes), account: None };
+        let extent =
+            Extent { file: self.clone(), offset, len: bytes.len(), checksum: crc32fast::hash(bytes), account: None };
         let written = self.write_blocks(bytes, offset);
         self.writers.fetch_sub(1, Relaxed);
         written.map_err(|error| self.explain(error))?;

@@ -167,14 +167,3 @@ fn a_value_that_was_read_back_stays_until_an_equal_wants_its_room_and_is_not_wri
     drop(pool.reserve(100 * KIB).unwrap());
     assert_eq!(first.read().unwrap()[..2], [0, 1]);
 }
-
-#[test]
-fn a_value_that_is_read_in_passing_holds_memory_only_while_it_is_lent() {
-    let (dir, value) = (tempfile::tempdir().unwrap(), Vec::from_iter(0..1000_u64));
-    let pool = Pool::new(1 << 20, dir.path());
-    let cell = SpillCell::on_disk(&value, &pool).unwrap();
-    let lent = cell.read_in_passing().unwrap();
-    assert_eq!((&*lent, pool.reserved_bytes()), (&value, 8000));
-    drop(lent);
-    assert_eq!((pool.reserved_bytes(), pool.spilled_bytes()), (0, 8000));
-}

@@ -1,7 +1,7 @@
 //! The form in which the entries of the index travel to the owners of their keys.
 
 use thresh_dna::Instructions;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::Result;
 use thresh_graph::{Sequence, UnitigEnd};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
 
@@ -12,77 +12,103 @@ use super::table::Entry;
 use crate::bits::{BitReader, BitWriter, lowest, width_of};
 use crate::packed::Streams;
 
-/// The bits that the distance from an end of an anchor takes.
-const DISTANCE_BITS: u32 = Position::FAR.ilog2() + 1;
+/// The bits that the place of a k-mer in its anchor takes, and those of the anchor's length. See [`place_of`].
+const PLACE_BITS: u32 = (2 * Position::FAR).ilog2() + 1;
+/// The bits of an id that are sent as a difference. No graph is likely to have more.
+const LOW_ID_BITS: u32 = u64::BITS - u8::BITS - 2 * PLACE_BITS;
 /// The number of low bits that are zero in every key.
 const SPARE_BITS: u32 = 64 - FINGERPRINT_BITS;
 /// A long sequence is indexed so many k-mers at a time, since that takes several bytes for each.
 const PART_KMERS: usize = 1 << 14;
 
-/// An entry is sent without the high bits of its key, which its owner can tell. What it says of the anchor as a whole is
-/// often the same as in the entry before. Otherwise the id is seldom much greater, since a task sends its anchors in order.
+/// The least key of each of so many `owners`, without its spare bits, and the end of all keys. Each owns a range of them.
+pub(super) fn least_keys(owners: usize, owner_of: impl Fn(u64) -> usize) -> Vec<u64> {
+    let keys_before = |owner: usize| {
+        let is_before = |&keys: &u64| keys <= 1 << FINGERPRINT_BITS && owner_of((keys - 1) << SPARE_BITS) < owner;
+        (0..=FINGERPRINT_BITS).rfold(0, |keys, bit| Some(keys | 1 << bit).filter(is_before).unwrap_or(keys))
+    };
+    (0..=owners).map(keys_before).collect()
+}
+
+/// The most keys that any of those owners has.
+pub(super) fn most_keys(least_keys: &[u64]) -> u64 {
+    least_keys.windows(2).map(|keys| keys[1] - keys[0]).max().expect("the keys have an owner")
+}
+
+/// The place of a k-mer in its anchor, and that of the anchor's last one, if its middle is cut out as far as distances do not tell.
+/// So the first grows along an anchor, and the second seldom changes.
+#[inline(always)]
+fn place_of(Position { before, after, .. }: Position) -> [u16; 2] {
+    let last = if before.max(after) == Position::FAR { 2 * Position::FAR } else { before + after };
+    [if before == Position::FAR { last - after } else { before }, last]
+}
+
+/// An entry is sent without the high bits of its key, which its stream tells. Its position is one number, which is seldom much
+/// greater than that of the entry before, since a task sends its anchors and their k-mers in order.
 #[derive(Clone, Copy)]
 pub(super) struct EntryFormat {
-    /// The keys of any one node differ in so many low bits, not counting the spare ones.
+    /// The keys of any one stream differ in so many low bits, not counting the spare ones.
     key_bits: u32,
-    /// The bits that may be taken by the difference in the id, the depth and the length of the anchor.
-    anchor_bits: [u32; 4],
-    /// The least key of this node, without its spare bits.
-    least_key: u64,
-    /// The most keys that any node owns.
-    pub most_keys: u64,
+    high_id_bits: u32,
+    /// The bits that the difference of two positions may take.
+    position_bits: [u32; 4],
+}
+
+/// An entry of which only the key has been worked out.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PackedEntry {
+    pub key: u64,
+    /// The high bits of its id, above whether its k-mer is the lesser strand.
+    flags: u64,
+    position: u64,
 }
 
 impl EntryFormat {
-    /// The format for sequences that have so many ids.
-    pub fn new(team: &Team, ids: u64) -> Self {
-        let shares = team.shares();
-        let keys_before = |rank: usize| {
-            let with_bit = |keys: u64, bit: u32| keys | 1 << bit;
-            let is_before =
-                |keys: u64| keys <= 1 << FINGERPRINT_BITS && shares.rank_of((keys - 1) << SPARE_BITS) < rank;
-            (0..=FINGERPRINT_BITS)
-                .rfold(0, |keys, bit| Some(with_bit(keys, bit)).filter(|&it| is_before(it)).unwrap_or(keys))
-        };
-        let starts = Vec::from_iter((0..=team.size()).map(keys_before));
-        let most_keys = starts.windows(2).map(|keys| keys[1] - keys[0]).max().expect("a team has a node");
-        // An id has some 20 entries, so one node is sent an entry of about every so many ids.
-        let usual_step = width_of(team.size() as u64 / 20);
-        let [near, far, any] =
-            [usual_step + 1, usual_step + 4, u64::BITS].map(|it| it.min(width_of(ids)) + u8::BITS + DISTANCE_BITS + 1);
+    /// The format for sequences that have so many `ids`, in so many `streams` of at most so many `keys`.
+    pub fn new(ids: u64, streams: usize, keys: u64) -> Self {
+        // Every third k-mer has an entry, and an id has some 20 entries.
+        let next_kmer = width_of(6 * streams as u64).min(PLACE_BITS - 1);
+        let [next_id, any] = [width_of(streams as u64 / 20) + 2, LOW_ID_BITS]
+            .map(|bits| bits.min(width_of(ids)) + u8::BITS + 2 * PLACE_BITS);
         Self {
-            key_bits: width_of(most_keys - 1),
-            most_keys,
-            anchor_bits: [0, near, far, any],
-            least_key: starts[team.rank()],
+            key_bits: width_of(keys - 1),
+            high_id_bits: width_of(ids >> LOW_ID_BITS),
+            position_bits: [next_kmer, (next_kmer + 2).min(PLACE_BITS), next_id, any],
         }
     }
 
-    /// The same for nodes that may be sent any key.
-    pub fn with_whole_keys(self) -> Self {
-        Self { key_bits: FINGERPRINT_BITS, least_key: 0, ..self }
+    #[inline(always)]
+    fn first_bits(self) -> u32 {
+        self.key_bits + self.high_id_bits + 1
     }
 
     /// Packs an entry, given its position on the anchor's own strand.
     #[inline(always)]
-    fn pack(self, question: Question, position: Position, bits: &mut BitWriter) {
-        let Position { end, before, after, .. } = position;
-        let anchor = (end.unitig() << u8::BITS | u64::from(position.anchor_byte())) << (DISTANCE_BITS + 1)
-            | u64::from(before + after);
-        let key = lowest(question.key() >> SPARE_BITS, self.key_bits);
-        let kmer = (key << DISTANCE_BITS | u64::from(before)) << 1 | u64::from(question.is_lesser());
-        bits.put_with_similar(kmer, self.key_bits + DISTANCE_BITS + 1, anchor, self.anchor_bits);
+    fn put(self, question: Question, position: Position, bits: &mut BitWriter) {
+        let (id, [place, last]) = (position.end.unitig(), place_of(position));
+        let anchor = (id << u8::BITS | u64::from(position.anchor_byte())) << PLACE_BITS | u64::from(last);
+        let flags = id >> LOW_ID_BITS << 1 | u64::from(question.is_lesser());
+        let first = flags << self.key_bits | lowest(question.key() >> SPARE_BITS, self.key_bits);
+        bits.put_with_similar(first, self.first_bits(), anchor << PLACE_BITS | u64::from(place), self.position_bits);
     }
 
-    /// Reads an entry that was sent to this node.
+    /// Reads an entry of the stream that has this [least key](least_keys).
     #[inline(always)]
-    pub fn unpack(self, bits: &mut BitReader) -> Entry {
-        let (kmer, anchor) = bits.take_with_similar(self.key_bits + DISTANCE_BITS + 1, self.anchor_bits);
-        let (both_distances, anchor) = (lowest(anchor, DISTANCE_BITS + 1), anchor >> (DISTANCE_BITS + 1));
-        let (before, [_, end]) = (lowest(kmer >> 1, DISTANCE_BITS), UnitigEnd::both(anchor >> u8::BITS));
-        let position = Position::of_parts(end, [before as u16, (both_distances - before) as u16], anchor as u8);
-        let key = self.least_key + lowest((kmer >> (DISTANCE_BITS + 1)).wrapping_sub(self.least_key), self.key_bits);
-        Entry { key: key << SPARE_BITS, position: Position::word_reversed_if(position.to_word(), kmer & 1 == 0) }
+    pub fn take(self, bits: &mut BitReader, least_key: u64) -> PackedEntry {
+        let (first, position) = bits.take_with_similar(self.first_bits(), self.position_bits);
+        let key = least_key + lowest(first.wrapping_sub(least_key), self.key_bits);
+        PackedEntry { key: key << SPARE_BITS, flags: first >> self.key_bits, position }
+    }
+}
+
+impl PackedEntry {
+    #[inline(always)]
+    pub fn unpack(self) -> Entry {
+        let [place, last] = [self.position, self.position >> PLACE_BITS].map(|it| lowest(it, PLACE_BITS) as u16);
+        let anchor = self.position >> (2 * PLACE_BITS);
+        let [_, end] = UnitigEnd::both(self.flags >> 1 << LOW_ID_BITS | anchor >> u8::BITS);
+        let position = Position::of_parts(end, [place, last - place].map(|it| it.min(Position::FAR)), anchor as u8);
+        Entry { key: self.key, position: Position::word_reversed_if(position.to_word(), self.flags & 1 == 0) }
     }
 }
 
@@ -91,6 +117,8 @@ pub(super) struct Entries<'a, 'b, const W: usize> {
     k: usize,
     format: EntryFormat,
     homes: &'a Homes,
+    /// The number of parts of each node, which each have a stream.
+    parts: usize,
     streams: &'a mut Streams<'b>,
     /// The k-mers that have not been sent yet, and their positions.
     kmers: ChosenKmers,
@@ -101,8 +129,23 @@ pub(super) struct Entries<'a, 'b, const W: usize> {
 }
 
 impl<'a, 'b, const W: usize> Entries<'a, 'b, W> {
-    pub fn new(k: usize, format: EntryFormat, homes: &'a Homes, streams: &'a mut Streams<'b>) -> Self {
-        Self { k, format, homes, streams, kmers: ChosenKmers::new(k), positions: vec![], questions: vec![], sent: 0 }
+    pub fn new(
+        k: usize,
+        format: EntryFormat,
+        (homes, parts): (&'a Homes, usize),
+        streams: &'a mut Streams<'b>,
+    ) -> Self {
+        Self {
+            k,
+            format,
+            homes,
+            parts,
+            streams,
+            kmers: ChosenKmers::new(k),
+            positions: vec![],
+            questions: vec![],
+            sent: 0,
+        }
     }
 
     /// Adds the indexed k-mers of a sequence that have a `position`, which is given the base at which one starts.
@@ -139,23 +182,57 @@ impl<'a, 'b, const W: usize> Entries<'a, 'b, W> {
         self.kmers.take::<W>(&mut self.questions);
         self.sent += self.questions.len();
         let (format, homes, streams, sent) = (self.format, self.homes, &mut *self.streams, &mut self.sent);
+        let parts = self.parts;
         let entries = self.questions.drain(..).zip(self.positions.drain(..));
         Instructions::best().run(
             #[inline(always)]
             move || {
                 for (question, position) in entries {
-                    let Some(rank) = homes.builder_of(question.key()) else {
+                    let Some(stream) = homes.builder_of(question.key(), parts) else {
                         *sent -= 1;
                         continue;
                     };
                     streams.send(
-                        rank,
+                        stream,
                         #[inline(always)]
-                        |bits| format.pack(question, position, bits),
+                        |bits| format.put(question, position, bits),
                     )?;
                 }
                 Ok(())
             },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_entry_comes_back_whatever_its_id_and_its_distances() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (ids, streams) in
+            [1, 1000, Position::MOST_UNITIGS].into_iter().flat_map(|it| [(it, 1), (it, 12), (it, 4000)])
+        {
+            let starts = least_keys(streams, |key| ((u128::from(key) * streams as u128) >> 64) as usize);
+            let (format, own) = (EntryFormat::new(ids, streams, most_keys(&starts)), rng.usize(..streams));
+            let (mut writer, mut expected) = (BitWriter::default(), Vec::new());
+            for _ in 0..200 {
+                let (id, kmers, byte) = (rng.u64(..ids), rng.u64(1..6000), rng.u8(..));
+                for at in (0..kmers).step_by(rng.usize(10..300)) {
+                    let distances = [at, kmers - 1 - at].map(|it| it.min(Position::FAR.into()) as u16);
+                    let position = Position::of_parts(UnitigEnd::both(id)[1], distances, byte);
+                    let question: Question =
+                        bytemuck::cast(rng.u64(starts[own]..starts[own + 1]) << SPARE_BITS | rng.u64(..2));
+                    format.put(question, position, &mut writer);
+                    expected.push((question.key(), position.reversed_if(!question.is_lesser()).to_word()));
+                }
+            }
+            let mut reader = BitReader::new(writer.words());
+            let mut take = || format.take(&mut reader, starts[own]).unpack();
+            assert!(
+                expected.into_iter().all(|expected| Some(take()).map(|it| (it.key, it.position)) == Some(expected))
+            );
+        }
     }
 }

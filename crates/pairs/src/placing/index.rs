@@ -2,10 +2,11 @@
 //!
 //! The key is a k-mer's [`fingerprint`], whose high bits choose the node, and there one of several [`Table`]s. Lookups are
 //! batched: one shuffle takes the [questions](super::questions) to the nodes, and a second takes the answers back to the
-//! task that asked. A node whose tables do not fit in memory together answers in several passes, each with some of them
-//! and with the questions for those.
+//! task that asked. If the tables would not fit in memory, a node keeps its entries packed in [`Parts`], and answers in
+//! several passes, each with the questions for some of those.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -16,31 +17,44 @@ use thresh_graph::{Contigs, IdRanges, Unitig, UnitigGraph};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::mate_pairs::SeedRules;
 use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position};
-use thresh_shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Word, all_to_all};
+use thresh_shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Staging, Word, all_to_all};
 
-use super::entries::{Entries, EntryFormat};
+use super::entries::{Entries, EntryFormat, least_keys, most_keys};
 use super::homes::{Homes, IndexMemo, Shape, Tables};
+use super::parts::{Collector, KeyFilter, Parts};
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
 use super::table::{Line, Table, look_up_all};
 use crate::bits::BitReader;
-use crate::packed::{Streams, all_to_all_packed};
+use crate::packed::{Streams, all_to_all_packed, send_packed};
 use crate::totals::Totals;
 
-/// However small the pool is, the tables of one pass may take this much, since each pass is a step of the whole team.
-const LEAST_PASS_BYTES: u64 = 16 << 10;
-/// Passes are made smaller than they must be only while there are at most so many, and so many on all nodes together. A task sends
-/// a run of questions to each of those, and short runs are costly.
-const MOST_SMALL_PASSES: (usize, usize) = (16, 128);
+/// However small the pool is, the tables of one part may take this much, since a pass is a step of the whole team.
+const LEAST_PART_BYTES: u64 = 16 << 10;
+/// The tables of one part may take a byte for so many of the pool.
+const POOL_PER_PART_BYTE: u64 = 3;
+/// A pass takes several parts if it then needs no more than a byte for so many. What it needs evicts other data at each lookup.
+const POOL_PER_PASS_BYTE: u64 = 8;
+
+/// Makes a table of the entries in a bucket, whose positions have so many bits.
+type MakeTable = fn(&RecordBuckets, usize, u32) -> Result<Table>;
 
 /// One node's part of the index.
 pub(crate) struct AnchorIndex {
     homes: Arc<Homes>,
     position_bits: u32,
-    tables: Tables,
-    /// The number of passes in which questions are answered. It is the same on all nodes.
-    passes: usize,
-    /// Whether the tables are too large for any to stay in memory from one lookup to the next.
-    stays_on_disk: bool,
+    content: Content,
+}
+
+/// All nodes have the same kind, and as many parts.
+enum Content {
+    Tables(Tables),
+    Packed {
+        parts: Parts,
+        make_table: MakeTable,
+        /// Those of all nodes.
+        entries: u64,
+        pass_bytes: u64,
+    },
 }
 
 /// How much the whole team asks of the index at one time. All nodes must have the same.
@@ -150,66 +164,81 @@ impl AnchorIndex {
         ids: &IdRanges,
         k: usize,
         own_entries: usize,
-        make_table: fn(&RecordBuckets, usize, u32) -> Result<Table>,
+        make_table: MakeTable,
         (totals, memo): (&Totals, &IndexMemo),
         add: impl Fn(usize, &mut Entries<W>) -> Result<()> + Sync,
     ) -> Result<Self> {
         assert!(ids.total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
         let position_bits = Position::bits(ids.total());
-        let format = EntryFormat::new(team, ids.total());
-        // All nodes must have the same tables and passes, whatever their memory.
+        // All nodes must have the same tables and parts, whatever their memory.
         let own = (own_entries as u64, team.pool().limit(), memo.inventory(team.rank()));
         let (all_entries, least_limit, kept) = team.all_reduce(own, |mut a, b| {
             b.2.into_iter().for_each(|(shape, tables)| a.2.entry(shape).or_default().extend(tables));
             (a.0 + b.0, a.1.min(b.1), a.2)
         })?;
-        let bytes =
-            Table::ENTRY_BYTES * ((u128::from(all_entries) * u128::from(format.most_keys)) >> FINGERPRINT_BITS) as u64;
-        let stays_on_disk = bytes > least_limit / 2;
-        let pass_bytes = pass_bytes(bytes, least_limit, team.size(), stays_on_disk);
-        let tables = bytes.div_ceil(Table::USUAL_BYTES.min(pass_bytes / 4));
-        let tables = tables.max(Table::least_tables(format.most_keys, position_bits));
-        let passes = bytes.div_ceil(pass_bytes).clamp(1, tables) as usize;
-        let mended = Homes::mended(kept, team.size(), pass_bytes as f64 / (Table::ENTRY_BYTES * all_entries) as f64);
-        let shape = Shape { shares: team.shares().all().collect(), tables_per_share: tables as u32 };
-        let homes = Arc::new(mended.filter(|_| passes == 1).unwrap_or_else(|| Homes::new(shape)));
-        let (mut tables, new) = (memo.retain(&homes, team.rank()), homes.new_tables(team.rank()));
-        let (format, owners) = (if homes.is_mended() { format.with_whole_keys() } else { format }, homes.clone());
-        let mut places = vec![0_u32; homes.tables()];
-        (0..).zip(&new).for_each(|(place, &table)| places[table] = place);
+        let shares = team.shares();
+        let node_keys = most_keys(&least_keys(team.size(), |key| shares.rank_of(key)));
+        let bytes = Table::ENTRY_BYTES * ((u128::from(all_entries) * u128::from(node_keys)) >> FINGERPRINT_BITS) as u64;
+        let part_bytes = (least_limit / POOL_PER_PART_BYTE).max(LEAST_PART_BYTES);
+        let parts = bytes.div_ceil(part_bytes).max(1);
+        let tables = bytes.div_ceil(Table::USUAL_BYTES.min(part_bytes / 4));
+        let tables = tables.max(Table::least_tables(node_keys, position_bits)).next_multiple_of(parts);
+        let mended = Homes::mended(kept, team.size(), part_bytes as f64 / (Table::ENTRY_BYTES * all_entries) as f64);
+        let (shape, parts) =
+            (Shape { shares: shares.all().collect(), tables_per_share: tables as u32 }, parts as usize);
+        let homes = Arc::new(mended.filter(|_| parts == 1).unwrap_or_else(|| Homes::new(shape)));
+        let kept = memo.retain(&homes, team.rank());
 
+        // Any node of a mended index may be sent any key.
+        let (starts, own) = match homes.is_mended() {
+            true => (least_keys(1, |_| 0), 0),
+            false => (least_keys(team.size() * parts, |key| homes.run_of(key, parts)), team.rank() * parts),
+        };
+        let format = EntryFormat::new(ids.total(), team.size() * parts, most_keys(&starts));
+        let buckets = Vec::from_iter(0..ids.local_buckets());
         let send_entries = |bucket, streams: &mut Streams| {
-            let mut entries = Entries::new(k, format, &homes, streams);
+            let mut entries = Entries::new(k, format, (&homes, parts), streams);
             add(bucket, &mut entries)?;
             entries.finish().map(|sent| totals.indexed_kmers.went_in(sent))
         };
+        if parts > 1 {
+            let collector = Arc::new(Collector::new(parts, team.pool())?);
+            send_packed(team, buckets, parts, send_entries, collector.clone())?;
+            let (parts, entries) = collector.finish(format, &starts[own..])?;
+            totals.indexed_kmers.came_out(entries);
+            let pass_bytes = (least_limit / POOL_PER_PASS_BYTE).max(LEAST_PART_BYTES);
+            let content = Content::Packed { parts, make_table, entries: all_entries, pass_bytes };
+            return Ok(Self { homes, position_bits, content });
+        }
+
+        let (new, owners, least_key) = (homes.new_tables(team.rank()), homes.clone(), starts[own]);
+        let mut places = vec![0_u32; homes.tables()];
+        (0..).zip(&new).for_each(|(place, &table)| places[table] = place);
         let entries = all_to_all_packed(
             team,
-            (0..ids.local_buckets()).collect(),
+            buckets,
             send_entries,
             new.len(),
             #[inline(always)]
             move |bits: &mut BitReader, stage: &mut Stage| {
-                let entry = format.unpack(bits);
-                let words = [entry.key.to_le_bytes(), entry.position.to_le_bytes()];
-                stage.append_short(places[owners.table_of(entry.key)] as usize, words.len(), |room| *room = words)
+                let entry = format.take(bits, least_key).unpack();
+                stage.append_short(places[owners.table_of(entry.key)] as usize, 2, |room| *room = entry.words())
             },
         )?;
-
         totals.indexed_kmers.came_out(entries.words() / 2);
-        let table = |table| {
-            let table = make_table(&entries, table, position_bits)?;
-            Ok(match stays_on_disk {
-                true => SpillCell::on_disk(&table, team.pool())?,
-                false => SpillCell::with_priority(table, Priority::Low, team.pool())?,
-            })
-        };
-        let built = team.map((0..new.len()).collect(), table)?;
-        tables.extend(new.into_iter().zip(built.into_iter().map(Arc::new)));
-        if passes == 1 {
-            memo.keep(homes.shape.clone(), tables.clone());
+        let built = team.map((0..new.len()).collect(), |table| {
+            Ok(SpillCell::with_priority(make_table(&entries, table, position_bits)?, Priority::Low, team.pool())?)
+        })?;
+        let tables = Tables::from_iter(kept.into_iter().chain(new.into_iter().zip(built.into_iter().map(Arc::new))));
+        memo.keep(homes.shape.clone(), tables.clone());
+        Ok(Self { homes, position_bits, content: Content::Tables(tables) })
+    }
+
+    fn parts(&self) -> usize {
+        match &self.content {
+            Content::Tables(_) => 1,
+            Content::Packed { parts, .. } => parts.count(),
         }
-        Ok(Self { homes, position_bits, tables, passes, stays_on_disk })
     }
 
     /// Runs a task for each item on this node, which asks about some k-mers. Gives what each task has returned, and the
@@ -222,44 +251,96 @@ impl AnchorIndex {
         ask: impl Fn(I, &mut Questions) -> Result<N> + Sync,
     ) -> Result<(Vec<N>, Replies)> {
         // A question or an answer takes about a word.
+        let parts = self.parts();
         let askers = BucketLayout::with_buckets(team, most_tasks).with_volume(team, words);
-        let buckets_per_pass = BucketLayout::for_words(team, words).buckets_per_node.div_ceil(self.passes);
-        let owners = BucketLayout::with_buckets(team, buckets_per_pass * self.passes).with_volume(team, words);
+        let buckets_per_part = BucketLayout::for_words(team, words).buckets_per_node.div_ceil(parts);
+        let owners = BucketLayout::with_buckets(team, buckets_per_part * parts).with_volume(team, words);
         let (asked, inbox) =
             all_to_all(team, owners, items.into_iter().enumerate().collect(), |(task, item), outbox| {
                 let mut questions = Questions::default();
                 let notes = ask(item, &mut questions)?;
-                // Any bucket of the right pass will do, since a node answers from all tables of a pass at once.
-                let bucket = (team.rank() * most_tasks + task) % buckets_per_pass;
+                // Any bucket of the right part will do, since a node answers from all tables of a part at once.
+                let bucket = (team.rank() * most_tasks + task) % buckets_per_part;
                 let asked = questions.send(
                     team.pool(),
-                    self.homes.run_of(u64::MAX, self.passes) + 1,
-                    |key| self.homes.run_of(key, self.passes),
+                    self.homes.run_of(u64::MAX, parts) + 1,
+                    |key| self.homes.run_of(key, parts),
                     askers.bucket_id(team.rank(), task),
-                    |keys, run| outbox.send((self.homes.pass_of(keys) * buckets_per_pass + bucket) as BucketId, &run),
+                    |keys, run| outbox.send((self.homes.part_of(keys) * buckets_per_part + bucket) as BucketId, &run),
                 )?;
                 Ok((notes, Mutex::new(Some(asked))))
             })?;
         let (notes, asked) = asked.into_iter().unzip();
 
-        let mut inboxes = Vec::new();
-        for pass in 0..self.passes {
-            let [first, end] = [pass, pass + 1].map(|pass| (pass * self.tables.len()).div_ceil(self.passes));
-            let loaded = team.map(self.tables.iter().take(end).skip(first).collect(), |(&number, table)| {
-                Ok((number, if self.stays_on_disk { table.read_in_passing()? } else { table.read()? }))
-            })?;
-            let mut tables = vec![Table::EMPTY; self.homes.tables()];
-            loaded.iter().for_each(|(number, table)| tables[*number] = table.lines());
-            let buckets = inbox.non_empty().into_iter().filter(|bucket| bucket / buckets_per_pass == pass).collect();
-            let (_, replies) = all_to_all(team, askers, buckets, |bucket, outbox| {
-                inbox.buckets().drain(bucket, |runs| self.answer(runs, &tables, outbox))
-            })?;
-            inboxes.push(replies);
+        // A question takes half a word.
+        let team_questions = 2 * inbox.team_words();
+        let inboxes = match &self.content {
+            Content::Tables(tables) => vec![self.answer_from_tables(team, tables, &inbox, askers)?],
+            &Content::Packed { entries, pass_bytes, .. } => {
+                // A question takes its own room and that in the filter, and may find an entry.
+                let found = entries.min(team_questions + entries / 50);
+                let bytes = (4 + KeyFilter::KEY_BYTES) * team_questions + Table::ENTRY_BYTES * found;
+                let passes = (bytes / team.size() as u64).div_ceil(pass_bytes).clamp(1, parts as u64) as usize;
+                let own = |pass: usize| pass * parts / passes..(pass + 1) * parts / passes;
+                (0..passes)
+                    .map(|pass| self.answer_from_parts(team, own(pass), &inbox, askers))
+                    .collect::<Result<_>>()?
+            }
+        };
+        Ok((notes, Replies { team_questions, position_bits: self.position_bits, asked, inboxes }))
+    }
+
+    fn answer_from_tables(&self, team: &Team, own: &Tables, questions: &Inbox, askers: BucketLayout) -> Result<Inbox> {
+        let loaded = team.map(own.iter().collect(), |(&number, table)| Ok((number, table.read()?)))?;
+        let mut tables = vec![Table::EMPTY; self.homes.tables()];
+        loaded.iter().for_each(|(number, table)| tables[*number] = table.lines());
+        let (_, replies) = all_to_all(team, askers, questions.non_empty(), |bucket, outbox| {
+            questions.buckets().drain(bucket, |runs| self.answer(runs, &tables, outbox))
+        })?;
+        Ok(replies)
+    }
+
+    /// Answers the questions about some parts of a packed index.
+    fn answer_from_parts(&self, team: &Team, own: Range<usize>, inbox: &Inbox, askers: BucketLayout) -> Result<Inbox> {
+        let Content::Packed { parts, make_table, .. } = &self.content else { unreachable!("only that has parts") };
+        let share_of = |all: usize| own.start * all / parts.count()..own.end * all / parts.count();
+        let questions = team.map(share_of(inbox.buckets().count()).collect(), |bucket| inbox.take(bucket))?;
+        let keys = questions.iter().flat_map(|bucket| bucket.records()).map(|run: QuestionRun| run.keys as usize).sum();
+        let filter = KeyFilter::new(keys, team.pool())?;
+        team.map(questions.iter().collect(), |bucket| {
+            let mut keys = Vec::new();
+            Instructions::best().run(
+                #[inline(always)]
+                || {
+                    for runs in bucket.slices() {
+                        keys.clear();
+                        QuestionRun::read_all(runs).for_each(|run| run.unpack(&mut keys));
+                        filter.add_all(&keys);
+                    }
+                },
+            );
+            Ok(())
+        })?;
+
+        let tables_per_node = self.homes.shape.tables_per_share as usize;
+        let numbers = share_of(tables_per_node);
+        let first = team.rank() * tables_per_node + numbers.start;
+        let entries = Arc::new(RecordBuckets::new(numbers.len(), team.pool()));
+        if keys > 0 {
+            let staging = Staging::new(entries.clone());
+            parts.select(team, own.clone(), &filter, &staging, |key| self.homes.table_of(key) - first)?;
         }
-        Ok((
-            notes,
-            Replies { team_questions: 2 * inbox.team_words(), position_bits: self.position_bits, asked, inboxes },
-        ))
+        drop(filter);
+        let built = team.map((0..numbers.len()).collect(), |bucket| {
+            let table = make_table(&entries, bucket, self.position_bits)?;
+            Ok((team.pool().reserve(size_of_val(table.lines()))?, table))
+        })?;
+        let mut tables = vec![Table::EMPTY; self.homes.tables()];
+        tables[first..].iter_mut().zip(&built).for_each(|(lines, (_, table))| *lines = table.lines());
+        let (_, replies) = all_to_all(team, askers, questions, |bucket, outbox| {
+            bucket.slices().try_for_each(|runs| self.answer(runs, &tables, outbox))
+        })?;
+        Ok(replies)
     }
 
     /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
@@ -282,14 +363,6 @@ impl AnchorIndex {
             },
         )
     }
-}
-
-/// What the tables of one pass may take, if all have so many `bytes`. That is a third of the pool. But tables that come from disk
-/// evict as much other data at each lookup, so they should take only a twelfth.
-fn pass_bytes(bytes: u64, pool_bytes: u64, nodes: usize, stays_on_disk: bool) -> u64 {
-    let most_passes = (MOST_SMALL_PASSES.1 / nodes).clamp(1, MOST_SMALL_PASSES.0) as u64;
-    let wanted = if stays_on_disk { bytes.div_ceil(most_passes).max(pool_bytes / 12) } else { u64::MAX };
-    wanted.min(pool_bytes / 3).max(LEAST_PASS_BYTES)
 }
 
 /// The replies to one node's tasks.

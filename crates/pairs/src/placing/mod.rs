@@ -11,6 +11,7 @@ mod index;
 mod inserts;
 mod kmers;
 mod mate_pairs;
+mod parts;
 mod questions;
 mod reads;
 mod short_mates;

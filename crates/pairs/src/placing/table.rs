@@ -32,10 +32,18 @@ pub(super) struct Entry {
     pub position: u64,
 }
 
+impl Entry {
+    /// Its record.
+    #[inline(always)]
+    pub fn words(self) -> [Word; 2] {
+        [self.key.to_le_bytes(), self.position.to_le_bytes()]
+    }
+}
+
 impl Record<'_> for Entry {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        (self.key, self.position).write(out);
+        out.extend(self.words());
     }
 
     #[inline]

@@ -1,0 +1,224 @@
+//! An index that is too large to be kept as tables.
+//!
+//! A node's keys are divided into a few *parts*, and the entries of each stay in the messages that they came in. Those take 7 or 8
+//! bytes for an entry, where a table takes 19. A lookup goes through the parts in turn. It notes the questions in a [`KeyFilter`], and
+//! makes tables of only the entries that pass, which are a quarter of them at the most.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use thresh_dna::{Instructions, prefetch};
+use thresh_exchange::{Result, Sink, Team};
+use thresh_pool::{Pool, Priority, Reservation, SpillCell};
+use thresh_rules::pairs::FINGERPRINT_BITS;
+use thresh_shuffle::{Record, Staging, Word};
+
+use super::entries::{EntryFormat, PackedEntry};
+use super::table::Entry;
+use crate::bits::BitReader;
+use crate::packed::Tag;
+
+/// The least and the greatest size of a block of messages, which goes to disk and comes back as a whole.
+const BLOCK_BYTES: (u64, u64) = (4 << 10, 512 << 10);
+/// The number of entries whose words of the filter are fetched from memory together.
+const ENTRIES_AT_ONCE: usize = 64;
+
+/// Messages, each as its [`Tag`] and its words.
+type Block = SpillCell<Vec<Word>>;
+
+/// The entries that one node owns.
+pub(super) struct Parts {
+    format: EntryFormat,
+    /// For each part, its least key and its blocks.
+    parts: Vec<(u64, Vec<Block>)>,
+}
+
+/// Takes the messages of entries as they arrive.
+pub(super) struct Collector {
+    pool: Arc<Pool>,
+    block_words: usize,
+    /// For each part, the block that is being filled and those that are full.
+    parts: Vec<Mutex<(Vec<Word>, Vec<Block>)>>,
+    entries: AtomicU64,
+    _filling: Reservation,
+}
+
+impl Collector {
+    pub fn new(parts: usize, pool: &Arc<Pool>) -> io::Result<Self> {
+        let block_bytes = (pool.limit() / 16 / parts as u64).clamp(BLOCK_BYTES.0, BLOCK_BYTES.1) as usize;
+        Ok(Self {
+            pool: pool.clone(),
+            block_words: block_bytes / size_of::<Word>(),
+            parts: (0..parts).map(|_| Mutex::default()).collect(),
+            entries: 0.into(),
+            _filling: pool.reserve(parts * block_bytes)?,
+        })
+    }
+
+    /// Gives the parts, which begin at these keys, and the number of their entries. All messages must have come.
+    pub fn finish(&self, format: EntryFormat, least_keys: &[u64]) -> io::Result<(Parts, usize)> {
+        let parts = self.parts.iter().zip(least_keys).map(|(part, &least_key)| {
+            let (last, mut blocks) = std::mem::take(&mut *part.lock());
+            blocks.push(self.keep(last)?);
+            Ok((least_key, blocks))
+        });
+        Ok((Parts { format, parts: parts.collect::<io::Result<_>>()? }, self.entries.load(Relaxed) as usize))
+    }
+
+    fn keep(&self, mut words: Vec<Word>) -> io::Result<Block> {
+        words.shrink_to_fit();
+        SpillCell::with_priority(words, Priority::Low, &self.pool)
+    }
+}
+
+impl Sink for Collector {
+    fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
+        let (Tag { stream, records, .. }, words) = (Tag::from(tag), message.as_chunks().0);
+        self.entries.fetch_add(records as u64, Relaxed);
+        let (part, mut full) = (&self.parts[stream], Vec::new());
+        {
+            let filling = &mut part.lock().0;
+            if filling.len() + 1 + words.len() > filling.capacity() {
+                full = std::mem::replace(filling, Vec::with_capacity(self.block_words.max(1 + words.len())));
+            }
+            tag.write(filling);
+            filling.extend_from_slice(words);
+        }
+        if !full.is_empty() {
+            let block = self.keep(full)?;
+            part.lock().1.push(block);
+        }
+        Ok(())
+    }
+}
+
+impl Parts {
+    pub fn count(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// Stages the entries of some parts that pass a filter, each for the bucket that `bucket_of` gives for its key.
+    pub fn select(
+        &self,
+        team: &Team,
+        parts: Range<usize>,
+        filter: &KeyFilter,
+        staging: &Staging,
+        bucket_of: impl Fn(u64) -> usize + Sync,
+    ) -> Result<()> {
+        let blocks = self.parts[parts].iter().flat_map(|(key, blocks)| blocks.iter().map(|block| (*key, block)));
+        let blocks = Vec::from_iter(blocks);
+        team.map((0..blocks.len()).collect(), |at| {
+            blocks.get(at + 2 * team.threads()).inspect(|(_, later)| later.prefetch());
+            let (least_key, block) = (blocks[at].0, blocks[at].1.read()?);
+            Ok(staging.with_stage(|stage| {
+                Instructions::best().run(
+                    #[inline(always)]
+                    || {
+                        self.for_each_passing(&block, least_key, filter, |entry| {
+                            stage.append_short(bucket_of(entry.key), 2, |room| *room = entry.words())
+                        })
+                    },
+                )
+            })?)
+        })?;
+        Ok(staging.finish()?)
+    }
+
+    #[inline(always)]
+    fn for_each_passing(
+        &self,
+        mut block: &[Word],
+        least_key: u64,
+        filter: &KeyFilter,
+        mut visit: impl FnMut(Entry) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (format, mut group) = (self.format, [PackedEntry::default(); ENTRIES_AT_ONCE]);
+        while !block.is_empty() {
+            let Tag { bits, records, .. } = u64::take(&mut block).into();
+            let mut reader = BitReader::new(block);
+            for first in (0..records).step_by(ENTRIES_AT_ONCE) {
+                let (group, mut passing) = (&mut group[..ENTRIES_AT_ONCE.min(records - first)], 0_u64);
+                for entry in &mut *group {
+                    *entry = format.take(&mut reader, least_key);
+                    filter.prefetch(entry.key);
+                }
+                for (at, entry) in group.iter().enumerate() {
+                    passing |= u64::from(filter.may_hold(entry.key)) << at;
+                }
+                while passing != 0 {
+                    visit(group[passing.trailing_zeros() as usize].unpack())?;
+                    passing &= passing - 1;
+                }
+            }
+            assert_eq!(reader.position(), bits, "a message holds whole entries");
+            block = &block[bits.div_ceil(64)..];
+        }
+        Ok(())
+    }
+}
+
+/// A Bloom filter, in which each key has two bits of one word. It lets about one in 60 other keys pass.
+pub(super) struct KeyFilter {
+    words: Vec<AtomicU64>,
+    _reservation: Reservation,
+}
+
+impl KeyFilter {
+    pub const KEY_BYTES: u64 = 2;
+
+    /// An empty filter with room for so many keys.
+    pub fn new(keys: usize, pool: &Arc<Pool>) -> io::Result<Self> {
+        let words = keys * Self::KEY_BYTES as usize / size_of::<u64>() + 1;
+        let _reservation = pool.reserve(words * size_of::<u64>())?;
+        Ok(Self { words: (0..words).map(|_| AtomicU64::new(0)).collect(), _reservation })
+    }
+
+    /// The word of a key, and its bits there.
+    #[inline(always)]
+    fn place_of(&self, key: u64) -> (&AtomicU64, u64) {
+        // The high bits of a key have chosen its node and its part, so the low ones are moved up.
+        let hash = (key >> (64 - FINGERPRINT_BITS)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let word = ((u128::from(hash) * self.words.len() as u128) >> 64) as usize;
+        (&self.words[word], 1 << ((hash >> 16) % 64) | 1 << ((hash >> 22) % 64))
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, key: u64) {
+        prefetch(self.place_of(key).0);
+    }
+
+    pub fn add_all(&self, keys: &[u64]) {
+        for keys in keys.chunks(ENTRIES_AT_ONCE) {
+            keys.iter().for_each(|&key| self.prefetch(key));
+            keys.iter().map(|&key| self.place_of(key)).for_each(|(word, bits)| _ = word.fetch_or(bits, Relaxed));
+        }
+    }
+
+    #[inline(always)]
+    fn may_hold(&self, key: u64) -> bool {
+        let (word, bits) = self.place_of(key);
+        word.load(Relaxed) & bits == bits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thresh_dna::mix;
+
+    use super::*;
+
+    #[test]
+    fn a_filter_lets_all_of_its_keys_pass_and_few_others_of_the_same_part() {
+        let key = |number: u64| (5 << 56 | mix(number) >> 8) & !(u64::MAX >> FINGERPRINT_BITS);
+        for count in [0, 1, 100, 100_000] {
+            let filter = KeyFilter::new(count as usize, &Pool::unlimited()).unwrap();
+            filter.add_all(&Vec::from_iter((0..count).map(key)));
+            assert!((0..count).all(|number| filter.may_hold(key(number))));
+            assert!((count..count + 100_000).filter(|&number| filter.may_hold(key(number))).count() < 2500);
+        }
+    }
+}
