@@ -12,5 +12,5 @@
 
 **Cost.** A hash for each read, in the pass that looks for parts.
 
-**What is left.** A common lane goes unseen if it is in another order, is of long reads, or has under about a 400th of the job's reads. Batches have no names, and sound lanes of a deep molecule share
-most of their reads too. Rows of long or sorted reads were tried, and refused sound inputs. [The script](../../tests/known/inputs/shuffled-common-lane-counts-twice.py) is expected to fail.
+**What is left.** A common lane goes unseen if it is in another order and [has hardly any duplicates](../knowing-a-source-by-its-reads.md#a-shuffled-common-lane), is of long reads, or has under about a 400th of the job's reads. Batches have no names, and sound lanes of a deep molecule share
+most of their reads too. Rows of long or sorted reads were tried, and refused sound inputs.

@@ -102,6 +102,7 @@ pub fn push_entry(table: &mut Vec<u8>, entry: [u64; 2]) {
 }
 
 /// Iterates over the entries of a table. It stops before a malformed entry, whose bytes then remain in the field.
+#[derive(Clone)]
 pub struct Entries<'a>(pub &'a [u8]);
 
 impl Iterator for Entries<'_> {

@@ -174,6 +174,7 @@ impl Iterator for Gaps<'_> {
 }
 
 /// The reads of a batch, in order.
+#[derive(Clone)]
 pub struct PackedReads<'a> {
     /// The read that was returned last, with its tail.
     read: PackedRead<'a>,

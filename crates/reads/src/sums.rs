@@ -1,25 +1,26 @@
 //! Sums over reads, which show that one input is a copy of another.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use crate::{Batch, PackedRead};
 
-/// A measure of reads that adds up: over all those of an input, over its first mates, and over its second mates.
+/// Sums of the digests of reads: over all those of an input, over its first mates, and over its second mates. They depend on
+/// neither the order of the reads nor the size of a batch, and the first not on their pairing.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct ReadSums([u64; 3]);
 
 impl ReadSums {
-    /// Counts so many reads, of which twice `pairs` are mates.
-    pub fn of_numbers(reads: u64, pairs: u64) -> Self {
-        Self([reads, pairs, pairs])
+    /// The sums of one batch.
+    pub fn of_bases(batch: &Batch) -> Self {
+        Self::visiting(batch, |_| {})
     }
 
-    /// Sums digests of the bases. Over all batches of an input, these depend on neither the order of its reads nor the size of a
-    /// batch, and the first not on their pairing.
-    pub fn of_bases(batch: &Batch) -> Self {
+    /// The same, and it visits the digest of each read.
+    #[inline(always)]
+    pub(crate) fn visiting(batch: &Batch, mut visit: impl FnMut((u64, usize))) -> Self {
         let mut halves = [0_u64; 2];
-        for (index, read) in batch.packed_reads().enumerate().filter(|(_, read)| is_telling(read)) {
-            halves[index % 2] = halves[index % 2].wrapping_add(digest_of(read));
+        for (index, read) in batch.packed_reads().enumerate() {
+            let digest = digest_of(&read);
+            halves[index % 2] = halves[index % 2].wrapping_add(if is_telling(&read) { digest } else { 0 });
+            visit((digest, read.len()));
         }
         let [first, second] = if batch.is_paired() { halves } else { [0; 2] };
         Self([halves[0].wrapping_add(halves[1]), first, second])
@@ -30,9 +31,14 @@ impl ReadSums {
         Self(std::array::from_fn(|index| self.0[index].wrapping_add(other.0[index])))
     }
 
-    /// Whether any of the sums is one of the other's, and not 0.
+    /// Those of the sums that are not 0.
+    pub fn telling(self) -> impl Iterator<Item = u64> {
+        self.0.into_iter().filter(|&sum| sum != 0)
+    }
+
+    /// Whether any of those is one of the other's.
     pub fn matches(&self, other: &Self) -> bool {
-        self.0.iter().any(|sum| *sum != 0 && other.0.contains(sum))
+        self.telling().any(|sum| other.0.contains(&sum))
     }
 
     /// Whether there are mates, and the second have the sum of the first.
@@ -42,13 +48,24 @@ impl ReadSums {
 }
 
 /// Whether a read has three different bases among its first 32. Clusters that have failed give the same N or G in any lane and for both mates.
+#[inline(always)]
 fn is_telling(read: &PackedRead) -> bool {
-    let word = read.first_word();
-    (0..32).fold(0_u8, |bases, at| bases | 1 << (word >> (2 * at) & 3)).count_ones() >= 3
+    const LOW_BITS: u64 = u64::MAX / 3;
+    let (low, high) = (read.first_word(), read.first_word() >> 1);
+    [!high & !low, !high & low, high & !low, high & low].iter().filter(|&&places| places & LOW_BITS != 0).count() >= 3
 }
 
-/// A digest of a read's bases.
-pub fn digest_of(read: PackedRead) -> u64 {
-    let words = (0..read.len()).step_by(32).map(|at| read.word(at));
-    words.fold(read.len() as u64, |digest, word| xxh3_64_with_seed(&word.to_le_bytes(), digest))
+/// A digest of a read's bases. It is never saved.
+#[inline(always)]
+pub(crate) fn digest_of(read: &PackedRead) -> u64 {
+    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+    let absorb = |digest: u64, word: u64| {
+        let product = u128::from(digest ^ word) * u128::from(ODD);
+        product as u64 ^ (product >> 64) as u64
+    };
+    let (mut digest, mut at) = (ODD.wrapping_mul(read.len() as u64 + 1), 0);
+    while at + 32 < read.len() {
+        (digest, at) = (absorb(digest, read.unmasked_word(at)), at + 32);
+    }
+    absorb(absorb(digest, if read.is_empty() { 0 } else { read.word(at) }), 0)
 }

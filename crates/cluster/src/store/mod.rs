@@ -60,7 +60,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use thresh_reads::{Batch, Summary};
+use thresh_reads::{Batch, Sampling, Sketch, Summary};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -86,6 +86,8 @@ pub(crate) struct Replica {
     /// Whether the source ends with this batch.
     pub is_last: bool,
     pub summary: Arc<Summary>,
+    /// Only a first replica has one.
+    pub sketch: Option<Arc<Sketch>>,
     /// The size of the encoded batch.
     pub bytes: u64,
     /// Whether it has come [without a team](spares) since the last inventory, and so is hidden from the job's program.
@@ -100,10 +102,12 @@ type Key = (BatchId, u64);
 type Place = (Arc<dyn File>, u64);
 
 impl Replica {
-    fn new(version: BatchVersion, is_first: bool, batch: &Batch, (file, offset): Place) -> Self {
+    /// Measures a batch, which is too slow to do under a lock. The result makes the replica once its place is known.
+    fn of(version: BatchVersion, is_first: bool, batch: &Batch) -> impl FnOnce(Place) -> Self + use<> {
         let bytes = batch.bytes().len() as u64;
         let (is_last, summary) = (batch.is_last(), batch.summary().into());
-        Self { version, is_first, is_last, summary, bytes, is_spare: false, file, offset }
+        let sketch = is_first.then(|| Sketch::of(batch, &Sampling::default()).into());
+        move |(file, offset)| Self { version, is_first, is_last, summary, sketch, bytes, is_spare: false, file, offset }
     }
 
     fn key(&self) -> Key {
@@ -273,11 +277,12 @@ impl Store {
             }
         }
         let write = |file: &dyn File, offset| segment::write_replica(file, offset, version, is_first, batch);
+        let replica_at = Replica::of(version, is_first, batch);
         let (mut state, place) = self.append(write)?;
         let is_in_time = state.takes_batches_of(epoch);
         if is_in_time {
             state.unreadable.retain(|other| other.key() != key);
-            state.replicas.insert(key, Replica::new(version, is_first, batch, place));
+            state.replicas.insert(key, replica_at(place));
         }
         Ok(is_in_time)
     }

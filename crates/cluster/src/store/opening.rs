@@ -100,7 +100,7 @@ impl State {
     fn take_in(&mut self, file: &Arc<dyn File>, offset: u64, record: Record) {
         match record {
             Record::Replica { version, is_first, batch } => {
-                self.list(Replica::new(version, is_first, &batch, (file.clone(), offset)));
+                self.list(Replica::of(version, is_first, &batch)((file.clone(), offset)));
             }
             Record::Digests { epoch, source, digests } => {
                 self.found_bindings.push((epoch, source, Bindings::of_closing(&digests, epoch)));

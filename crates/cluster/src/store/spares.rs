@@ -47,7 +47,7 @@ impl Store {
         self.state.lock().check_syncs()?;
         if self.get_version(version).is_err() {
             let (mut state, place) = self.append(|file, at| segment::write_replica(file, at, version, false, batch))?;
-            state.list(Replica { is_spare: true, ..Replica::new(version, false, batch, place) });
+            state.list(Replica { is_spare: true, ..Replica::of(version, false, batch)(place) });
         }
         Ok(self.state.lock().replicas.contains_key(&(version.id, version.digest)))
     }

@@ -424,6 +424,33 @@ fn files_of_two_hosts_that_end_with_the_same_lane_are_refused() {
 }
 
 #[test]
+fn a_common_lane_is_refused_although_one_file_is_shuffled() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    let genome = random_letters(&mut rng, 200_000);
+    let mut lane = || Vec::from_iter((0..5000).map(|_| format!(">r\n{}\n", &genome[rng.usize(..199_900)..][..100])));
+    let [first, second, common, other] = [(); 4].map(|()| lane());
+    sandbox.write("b.fa", second.concat() + &common.concat());
+    for (name, mut reads) in [("shares.fa", [&first[..], &common].concat()), ("sound.fa", [first, other].concat())] {
+        rng.shuffle(&mut reads);
+        sandbox.write(name, reads.concat());
+    }
+    assert_fails(&sandbox, "count -k 21 -t 2 -o out shares.fa b.fa", "would count twice");
+    sandbox.run("count -k 21 -t 2 -o out sound.fa b.fa");
+}
+
+#[test]
+fn a_file_that_is_submitted_as_well_is_refused_and_its_saved_reads_count_once_that_is_allowed() {
+    let (sandbox, args) = (Sandbox::new(), format!("assemble {EXACT} --nodes 2 -o out --stream s all.fq"));
+    sandbox.write("all.fq", reads(1));
+    let mut job = sandbox.start(&args);
+    sandbox.run("submit -o out --stream s all.fq");
+    assert_eq!(job.0.wait().unwrap().code(), Some(1));
+    assert!(sandbox.read("process-00.log").contains("would count twice"));
+    sandbox.run(&format!("{args} --allow-overlaps --use-saved-pipes"));
+    assert_eq!(sandbox.json("out/run.json")["reads"], 5000);
+}
+
+#[test]
 fn a_refusal_says_what_is_wrong_with_bam_that_lacks_bgzf_and_with_the_files_of_other_hosts() {
     let hosts = Hosts::with([b"BAM\x01\0\0\0\0\0\0\0\0", b""]);
     assert_fails(&hosts.sandbox, &format!("assemble {EXACT} -o out host0/own"), "not compressed with BGZF");

@@ -14,13 +14,11 @@ mod division;
 mod files;
 mod inventory;
 mod numbering;
-mod parts;
+mod overlaps;
 mod read_failures;
 mod reconcile;
-mod repeats;
 mod rereading;
 mod restore;
-mod rows;
 mod slow_partners;
 mod streams;
 mod whole;
@@ -54,7 +52,7 @@ use crate::job::context::{JobUpdates, Member};
 use crate::platform::Observer;
 use crate::protocol::messages::{JobUpdate, State};
 use crate::provenance::ComparedFiles;
-use crate::source::{Declared, Source, SourceId, SourceKind};
+use crate::source::{Declared, Source, SourceId, SourceKind, hash_of};
 use crate::store::replicator::Replicator;
 use crate::store::submit::SubmitHandler;
 use crate::store::{Replica, Store};
@@ -67,6 +65,8 @@ pub(super) struct FileCache {
     under_way: BTreeMap<SourceId, u64>,
     access_points: AccessPoints,
     read_failures: ReadFailures,
+    /// The digest of the sources' checksums, once a team with this node has found that they share no reads.
+    without_overlaps: Option<u64>,
 }
 
 /// See [`Ingest::take_inventory`].
@@ -118,7 +118,7 @@ impl Ingest<'_> {
                 complete().any(|(source, it)| it.doubted().next().is_some() && !compared.contains(&source.id));
             // Replicas are reconciled before anything is added to them, and again once nothing is missing.
             if is_complete || !is_checked || would_mix || has_other_copies {
-                let mut reconciled = self.reconcile(&sources, &inventories, &replicas)?;
+                let mut reconciled = self.reconcile(&sources, &inventories, &replicas, cache.without_overlaps)?;
                 if let Some(bindings) = bindings.take() {
                     self.serve_streams(bindings);
                 }
@@ -150,7 +150,11 @@ impl Ingest<'_> {
                 let seen = complete().filter(|(_, it)| it.is_seen_by(team.rank()));
                 self.compared_files.lock().extend(seen.filter_map(|(source, it)| read_lane(source, it, &reconciled)));
                 if is_complete && ambiguity.is_none() {
-                    self.refuse_shared_reads(&sources, &replicas, &reconciled)?;
+                    let digest = hash_of(&reconciled.totals.checksums);
+                    if !reconciled.totals.without_overlaps.contains(&digest) {
+                        self.refuse_shared_reads(&sources, &replicas, &reconciled)?;
+                    }
+                    cache.without_overlaps = Some(digest);
                     self.manifest.sealed.send_replace(Some(reconciled.totals.checksums.clone()));
                     let pairs_nothing = self.config.spec.options.single;
                     let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);
@@ -212,12 +216,13 @@ impl Ingest<'_> {
         sources: &[Source],
         inventories: &[BatchInventory],
         replicas: &[Replica],
+        without_overlaps: Option<u64>,
     ) -> Result<Reconciled> {
         if !sources.iter().any(Source::is_stream) && inventories.iter().all(BatchInventory::is_blank) {
             return Ok(Reconciled::default());
         }
         let batches = inventories.iter().map(BatchInventory::held_count).sum();
-        reconcile_replicas(self.member, self.store, sources, replicas, batches)
+        reconcile_replicas(self.member, self.store, sources, replicas, batches, without_overlaps)
     }
 
     /// Looks at this node's `files` again. Returns the replicas that it holds, the team's inventory of each source, and

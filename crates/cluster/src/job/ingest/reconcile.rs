@@ -62,6 +62,8 @@ pub(super) struct Reconciled {
     pub to_scan: Vec<BatchId>,
     /// The batches that this member holds and another scans, each with the rank of that one, ascending.
     pub to_assist: Vec<(BatchId, usize)>,
+    /// The batches of which this member is the first holder, ascending. Each batch has exactly one.
+    pub held_first: Vec<BatchId>,
     pub to_replicate: Vec<Lacking>,
     pub totals: Totals,
 }
@@ -82,6 +84,8 @@ pub(super) struct Totals {
     pub summary: Summary,
     /// Whether any member has been told to forget a replica.
     pub has_forgotten: bool,
+    /// The digests of all `checksums` of which some member knows that their sources share no reads.
+    pub without_overlaps: BTreeSet<u64>,
 }
 
 impl Totals {
@@ -90,6 +94,7 @@ impl Totals {
             self.checksums.entry(source).or_default().merge(checksum);
         }
         self.summary.merge(&other.summary);
+        self.without_overlaps.extend(other.without_overlaps);
         Self { has_forgotten: self.has_forgotten || other.has_forgotten, ..self }
     }
 }
@@ -101,6 +106,7 @@ pub(super) fn reconcile_replicas(
     sources: &[Source],
     replicas: &[Replica],
     batches: u64,
+    without_overlaps: Option<u64>,
 ) -> Result<Reconciled> {
     let (team, rank, bytes) = (&*member.team, member.rank(), batches * member.copies as u64 * RECORD_BYTES);
     let report = |&Replica { version, is_first, .. }: &Replica| {
@@ -113,6 +119,7 @@ pub(super) fn reconcile_replicas(
 
     let summaries = BTreeMap::from_iter(replicas.iter().map(|it| ((it.version.id, it.version.digest), &it.summary)));
     let (mut totals, mut groups, mut held) = (Totals::default(), Groups::new(), Vec::new());
+    totals.without_overlaps.extend(without_overlaps);
     for (version, verdict) in verdicts {
         let Verdict::HeldBy(holders) = verdict else {
             store.forget(version);
@@ -142,6 +149,7 @@ pub(super) fn reconcile_replicas(
     let for_streams = (!streams.is_empty()).then(|| member.placement_for_streams());
     let (mut reconciled, suppliers) = (Reconciled { totals, ..Reconciled::default() }, member.suppliers());
     for (version, holders) in held {
+        reconciled.held_first.extend((holders[0] == rank).then_some(version.id));
         let scanner = division.deal(&holders);
         if scanner != rank {
             reconciled.to_assist.push((version.id, scanner));

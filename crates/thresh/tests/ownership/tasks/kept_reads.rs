@@ -174,8 +174,10 @@ fn nor_does_it_if_the_last_evaluation_was_interrupted() {
 fn an_interrupted_evaluation_with_a_stream_starts_without_its_file_only_for_its_own_assembly() {
     let sandbox = two_samples();
     let start = |command: &str| {
-        let job =
-            sandbox.start(&format!("{command} --nodes 2 --pause-limit 20 --stream s reads.fq").replace("-t 1", "-t 2"));
+        let job = sandbox.start(
+            &format!("{command} --nodes 2 --pause-limit 20 --allow-overlaps --stream s reads.fq")
+                .replace("-t 1", "-t 2"),
+        );
         sandbox.wait_for_members(&format!("-o {}", command.rsplit(' ').next().unwrap()), 2);
         job
     };
