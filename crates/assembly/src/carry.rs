@@ -11,7 +11,7 @@ use thresh_graph::{KeptList, KmerChecksum, Sequence};
 use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::Carrying;
 
-use crate::checkpoint::{Checkpoint, Slot};
+use crate::checkpoint::{Checkpoint, Parts, Slot};
 use crate::context::Context;
 use crate::contigs::{Assembly, Statistics};
 use crate::piles::Piles;
@@ -20,21 +20,28 @@ use crate::piles::Piles;
 #[derive(Default)]
 pub(crate) struct Carried {
     pub statistics: Statistics,
-    /// The contigs of the round before. Each part is a batch.
-    pub contigs: Option<Checkpoint>,
+    /// The contigs of the round before.
+    pub contigs: Option<CarriedContigs>,
     /// The checksum of the k-mers that are kept of all rounds so far.
     pub kmers: KmerChecksum,
     /// The checkpoint with its whole parts.
     saved: Option<Arc<Checkpoint>>,
 }
 
+/// Contigs in batches, which are numbered from 0 over the whole team.
+pub(crate) struct CarriedContigs {
+    pub batches: usize,
+    /// Each part is a batch.
+    pub saved: Checkpoint,
+}
+
 impl Carried {
     fn of(saved: Checkpoint) -> Self {
-        let ((statistics, kmers), saved) = (saved.summary(), Arc::new(saved));
+        let ((statistics, kmers, batches), saved) = (saved.summary(), Arc::new(saved));
         let whole = saved.clone();
         let read = Box::new(move |part| Ok(split(&(whole.read)(part)?)[0].to_vec()));
         let contigs = Checkpoint { summary: Vec::new(), share: saved.share.clone(), read, ..*saved };
-        Self { statistics, contigs: Some(contigs), kmers, saved: Some(saved) }
+        Self { statistics, contigs: Some(CarriedContigs { batches, saved: contigs }), kmers, saved: Some(saved) }
     }
 
     /// Reads this node's share of the unitigs that are kept of all rounds so far.
@@ -61,13 +68,16 @@ pub(crate) fn save(context: &Context, assembly: Assembly, next_k: usize, slot: S
         }
         Ok(part_of(&builder.finish(false), &kept[index].to_part()?))
     };
-    slot.save(&(statistics, team.all_reduce(own, |a, b| a + b)?), kept.len(), part).map(Carried::of)
+    let (checksums, counts): (Vec<KmerChecksum>, Vec<usize>) = team.all_gather((own, kept.len()))?.into_iter().unzip();
+    let summary = (statistics, checksums.into_iter().sum::<KmerChecksum>(), counts.iter().sum::<usize>());
+    slot.save_parts(&summary, Parts::in_a_row(team, &counts), part).map(Carried::of)
 }
 
 /// Saves what the piles spell. The whole team must call this.
-pub(crate) fn save_piles(piles: Piles, slot: Slot) -> Result<Carried> {
+pub(crate) fn save_piles(team: &Team, piles: Piles, slot: Slot) -> Result<Carried> {
     let part = |bucket| Ok(part_of(&piles.spell(bucket)?, &[]));
-    slot.save(&<(Statistics, KmerChecksum)>::default(), piles.buckets(), part).map(Carried::of)
+    let summary = (Statistics::default(), KmerChecksum::default(), piles.buckets() * team.size());
+    slot.save_parts(&summary, Parts::in_a_row(team, &vec![piles.buckets(); team.size()]), part).map(Carried::of)
 }
 
 /// Takes up what [`save`] or [`save_piles`] saved.

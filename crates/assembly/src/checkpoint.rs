@@ -5,10 +5,11 @@
 //! node must not expect to get back the parts that it saved. Each part is given to exactly one node.
 
 use std::io;
+use std::ops::Range;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 
 /// Whether a checkpoint replaces the earlier ones or adds to them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,19 +20,44 @@ pub enum Role {
     Supplement,
 }
 
+/// The parts that one node contributes to a checkpoint.
+#[derive(Clone, Debug)]
+pub enum Parts {
+    /// So many, whose numbers do not matter.
+    Unnumbered(usize),
+    /// Those with these numbers, which no other node uses.
+    Numbered(Range<usize>),
+}
+
+impl Parts {
+    /// The numbers of the parts, which differ from those of all other nodes.
+    pub fn numbers(self, team: &Team) -> Vec<usize> {
+        match self {
+            Self::Unnumbered(count) => (team.rank()..).step_by(team.size()).take(count).collect(),
+            Self::Numbered(numbers) => numbers.collect(),
+        }
+    }
+
+    /// Numbers the parts of all nodes from 0 without a gap, given how many each has.
+    pub(crate) fn in_a_row(team: &Team, counts: &[usize]) -> Self {
+        let first = counts[..team.rank()].iter().sum();
+        Self::Numbered(first..first + counts[team.rank()])
+    }
+}
+
 /// Where a team keeps its checkpoints. The whole team must call each method, with the same key.
 pub trait Checkpoints: Sync {
     /// Gives the checkpoint under a key, if the team holds all of it. This takes no step.
     fn find(&self, key: u64, role: Role) -> Result<Option<Checkpoint>>;
 
-    /// Saves a checkpoint so that it survives the loss of any one node, and then deletes those that its role makes
-    /// needless. This node contributes `parts` parts, whose bytes `part` gives. All nodes give the same summary.
+    /// Saves a checkpoint. At most a few steps later it survives the loss of any one node, and those that its role makes
+    /// needless are deleted. This node contributes some `parts`, whose bytes `part` gives. All nodes give the same summary.
     fn save(
         &self,
         key: u64,
         role: Role,
         summary: Vec<u8>,
-        parts: usize,
+        parts: Parts,
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Checkpoint>;
 
@@ -46,8 +72,6 @@ pub struct Checkpoint {
     pub version: u64,
     /// The encoded summary.
     pub summary: Vec<u8>,
-    /// The number of parts in the whole team. They are numbered from 0.
-    pub parts: usize,
     /// The numbers of the parts that this node is to read.
     pub share: Vec<usize>,
     /// Reads a part of this node's share, given its number.
@@ -79,6 +103,16 @@ impl Slot<'_> {
         self,
         summary: &impl Serialize,
         parts: usize,
+        part: impl Fn(usize) -> Result<Vec<u8>> + Sync,
+    ) -> Result<Checkpoint> {
+        self.save_parts(summary, Parts::Unnumbered(parts), part)
+    }
+
+    /// The same for parts whose numbers may matter.
+    pub fn save_parts(
+        self,
+        summary: &impl Serialize,
+        parts: Parts,
         part: impl Fn(usize) -> Result<Vec<u8>> + Sync,
     ) -> Result<Checkpoint> {
         self.checkpoints.save(self.key, self.role, encode(summary), parts, &part)

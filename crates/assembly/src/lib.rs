@@ -60,7 +60,7 @@ use thresh_rules::pairs::{PairRules, Unusable};
 use thresh_rules::warning::Code;
 
 use crate::carry::Carried;
-pub use crate::checkpoint::{Checkpoint, Checkpoints, Role};
+pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role};
 use crate::checkpoint::{Slot, save_value};
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
@@ -192,7 +192,7 @@ fn run_rounds<'a>(context: &'a Context, tables: &'a Tables, rounds: &[RoundSpec]
     if let RoundSpec { k, piling: Some(piling), .. } = rounds[0] {
         carried = carried
             .then("piles", (piling, k), move |_| piles::gather(context, &mut tables.marks.borrow_mut(), piling, k))
-            .checkpoint(carry::save_piles, carry::load);
+            .checkpoint(|piles, slot| carry::save_piles(context.team, piles, slot), carry::load);
     }
     for (&spec, &next) in rounds.iter().zip(&rounds[1..]) {
         carried = carried

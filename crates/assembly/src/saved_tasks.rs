@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use thresh_exchange::Result;
 use thresh_shuffle::{BucketLayout, Record, Word, all_to_all};
 
-use crate::checkpoint::{Checkpoint, Role, Slot};
+use crate::checkpoint::{Checkpoint, Parts, Role, Slot};
 use crate::context::Context;
 use crate::stage::digest;
 
@@ -62,9 +62,10 @@ impl<'a> SavedTasks<'a> {
         piece: impl Fn(usize) -> Result<Vec<Word>> + Sync,
     ) -> Result<()> {
         if self.takes_more {
-            let (own, all) = (tasks.len(), self.context.team.all_gather(tasks)?.concat());
+            let (team, by_rank) = (self.context.team, self.context.team.all_gather(tasks)?);
+            let (own, all) = (Parts::in_a_row(team, &Vec::from_iter(by_rank.iter().map(Vec::len))), by_rank.concat());
             if !all.is_empty() {
-                self.add(self.next_slot().save(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);
+                self.add(self.next_slot().save_parts(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);
             }
         }
         Ok(())

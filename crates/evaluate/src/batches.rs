@@ -126,7 +126,10 @@ pub fn save(
         Err(refusal) => return Ok(Err(refusal)),
     };
     let part = |index: usize| Ok(parts[index].read()?.to_vec());
-    context.checkpoints.save(key, Role::Supplement, summary, parts.len(), &part).map(Ok)
+    context
+        .checkpoints
+        .save(key, Role::Supplement, summary, thresh_assembly::Parts::Unnumbered(parts.len()), &part)
+        .map(Ok)
 }
 
 /// This node's range of the batches.

@@ -8,7 +8,7 @@ use thresh_exchange::Result;
 use thresh_reads::Batch;
 use thresh_table::Origin;
 
-use crate::checkpoint::Checkpoint;
+use crate::carry::CarriedContigs;
 use crate::context::Context;
 use crate::stage::digest;
 
@@ -16,7 +16,7 @@ use crate::stage::digest;
 pub(crate) struct Input<'a> {
     pub context: &'a Context<'a>,
     /// `None` in the first round.
-    pub carried: Option<&'a Checkpoint>,
+    pub carried: Option<&'a CarriedContigs>,
     /// The table is divided at least as finely as for so many occurrences of k-mers.
     pub least_kmers: u64,
     /// Whether clients will look up its counts.
@@ -26,12 +26,12 @@ pub(crate) struct Input<'a> {
 impl Input<'_> {
     /// Differs whenever the content or the number of any batch does.
     pub fn digest(&self) -> u64 {
-        digest(&(self.context.reads.digest, self.carried.map(|carried| carried.version)))
+        digest(&(self.context.reads.digest, self.carried.map(|carried| carried.saved.version)))
     }
 
     /// The number of batches in the whole team.
     pub fn batches(&self) -> usize {
-        self.context.reads.batches + self.carried.map_or(0, |carried| carried.parts)
+        self.context.reads.batches + self.carried.map_or(0, |carried| carried.batches)
     }
 
     /// Like [`Context::scan_reads`], but visits the carried contigs too, and tells `visit` which kind a batch is.
@@ -42,7 +42,7 @@ impl Input<'_> {
         visit: impl Fn(&mut S, usize, &Batch, Origin) -> Result<()> + Sync,
     ) -> Result<()> {
         let (context, first) = (self.context, self.context.reads.batches);
-        if let Some(carried) = self.carried {
+        if let Some(CarriedContigs { saved: carried, .. }) = self.carried {
             let parts: Vec<usize> = carried.share.iter().copied().filter(|part| is_wanted(first + part)).collect();
             context.progress.expect(parts.len());
             context.team.for_each(parts.len(), &new_state, |state, index| {

@@ -1,7 +1,7 @@
 //! Checkpoints in memory. Each node has all of them, in the order in which they were saved.
 
 use parking_lot::Mutex;
-use thresh_assembly::{Checkpoint, Checkpoints, Role};
+use thresh_assembly::{Checkpoint, Checkpoints, Parts, Role};
 use thresh_exchange::{Interrupted, Result, Team};
 
 #[derive(Clone)]
@@ -21,8 +21,8 @@ impl Save {
 
     fn with_share(&self, share: impl Iterator<Item = usize>) -> Checkpoint {
         let Self { key: (version, _), summary, parts } = self.clone();
-        let (count, read) = (parts.len(), Box::new(move |part: usize| Ok(parts[part].clone())));
-        Checkpoint { version, summary, parts: count, share: share.collect(), read }
+        let read = Box::new(move |part: usize| Ok(parts[part].clone()));
+        Checkpoint { version, summary, share: share.collect(), read }
     }
 }
 
@@ -44,9 +44,10 @@ impl Checkpoints for Saves<'_> {
         key: u64,
         role: Role,
         summary: Vec<u8>,
-        parts: usize,
+        parts: Parts,
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Checkpoint> {
+        let parts = parts.numbers(self.team).len();
         let by_rank = self.team.all_gather((0..parts).map(part).collect::<Result<Vec<_>>>()?)?;
         let (first, mut all) = (by_rank[..self.team.rank()].iter().map(Vec::len).sum(), self.all.lock());
         if all.len() == self.most {

@@ -116,6 +116,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     }
     finish(&publisher, || {
         let finished = thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs)?;
+        member.team.catch_up()?;
         publisher.publish(&reads, trimmed.trimming(), &finished).inspect(|_| pooled.pairs.clear())
     })
 }

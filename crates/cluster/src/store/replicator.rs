@@ -37,6 +37,7 @@ pub(crate) struct Traffic {
     /// The bytes of all requests to it.
     pub received: AtomicU64,
     batches: AtomicU64,
+    copied: AtomicU64,
     pub calls: OpenCalls,
 }
 
@@ -45,14 +46,20 @@ impl Traffic {
         self.batches.fetch_add(1, Relaxed);
     }
 
+    /// Counts the bytes of some other copy that it has sent.
+    pub fn count_copied(&self, bytes: usize) {
+        self.copied.fetch_add(bytes as u64, Relaxed);
+    }
+
     /// How many batches it has received.
     pub fn batches(&self) -> u64 {
         self.batches.load(Relaxed)
     }
 
-    /// The bytes of the batches that it has sent, and of the requests that it has received.
+    /// The bytes of the batches and other copies that it has sent, and of the requests that it has received.
     pub fn bytes(&self) -> (u64, u64) {
-        (self.calls.totals().iter().map(|&(.., bytes)| bytes).sum(), self.received.load(Relaxed))
+        let batches: u64 = self.calls.totals().iter().map(|&(.., bytes)| bytes).sum();
+        (batches + self.copied.load(Relaxed), self.received.load(Relaxed))
     }
 }
 

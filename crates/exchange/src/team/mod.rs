@@ -1,6 +1,7 @@
 //! One node's place in a team: its links, its threads, and how its program waits. The steps that it takes with the
 //! other nodes are in `collectives`.
 
+mod behind;
 mod collectives;
 mod conversation;
 
@@ -18,6 +19,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use self::behind::Behind;
 pub use self::collectives::{Post, Volume};
 use crate::frame::Kind;
 use crate::link::Link;
@@ -39,6 +41,7 @@ pub struct Team {
     scheduler: Arc<dyn Scheduler>,
     runtime: Handle,
     steps: Steps,
+    behind: Mutex<Vec<Behind>>,
     _tasks: JoinSet<()>,
 }
 
@@ -86,6 +89,7 @@ impl Team {
             scheduler: setup.scheduler,
             runtime: Handle::current(),
             steps: Steps::default(),
+            behind: Mutex::default(),
             _tasks: tasks,
         }
     }
@@ -285,6 +289,7 @@ impl Team {
 
     pub(crate) fn begin_step(&self) -> Result<u32> {
         self.check()?;
+        self.finish_work_behind()?;
         Ok(self.steps.begin())
     }
 

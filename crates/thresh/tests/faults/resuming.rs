@@ -296,7 +296,8 @@ fn is_built_again(mut job: Job, damage: fn(&mut [u8])) {
     for path in job.all().flat_map(|node| checkpoint_files(&job, node)) {
         let mut bytes = fs::read(&path).unwrap();
         for (header, body) in records_in(&mut bytes) {
-            if u64::from_le_bytes(header[0]) != u64::MAX {
+            // The records that hold no part have the highest bit set.
+            if i64::from_le_bytes(header[0]) >= 0 {
                 damage(body);
                 header[2] = xxh3_64(body).to_le_bytes();
                 header[3] = xxh3_64(header[..3].as_flattened()).to_le_bytes();

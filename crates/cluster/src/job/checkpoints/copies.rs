@@ -1,4 +1,4 @@
-//! Restores the lost copies of a checkpoint's parts while the team goes on with its work.
+//! Sends the copies of a checkpoint's parts, new ones or lost ones, while the team goes on with its work.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,9 +28,9 @@ impl IncomingCopies {
         self.0.send_modify(|all| drop(all.insert(id, Some(Arc::new((writer, interrupter))))));
     }
 
-    /// Refuses further copies under the keys that are not wanted.
-    pub(super) fn retain(&self, is_wanted: impl Fn(u64) -> bool) {
-        self.0.send_modify(|all| all.iter_mut().filter(|(id, _)| !is_wanted(id.0)).for_each(|(_, it)| *it = None));
+    /// Refuses further copies of one version.
+    pub(super) fn close(&self, id: KeyAndVersion) {
+        self.0.send_modify(|all| drop(all.insert(id, None)));
     }
 
     /// Closes the files of an epoch that is over.
@@ -38,7 +38,7 @@ impl IncomingCopies {
         self.0.send_modify(BTreeMap::clear);
     }
 
-    /// Answers a [`Request::Copy`]. The sender may be ahead of this node, by at most the `limit`.
+    /// Answers a [`Request::Copy`]. A sender that is ahead of this node by half of the `limit` is told to ask again.
     pub async fn take(
         &self,
         scheduler: &Arc<dyn Scheduler>,
@@ -48,8 +48,10 @@ impl IncomingCopies {
     ) -> Response {
         let mut files = self.0.subscribe();
         let opened = async { files.wait_for(|all| all.contains_key(&id)).await.ok()?[&id].clone() };
-        let Ok(Some(target)) = timeout(limit, opened).await else {
-            return Response::Refused("it has no use for the copy".to_owned());
+        let target = match timeout(limit / 2, opened).await {
+            Ok(Some(target)) => target,
+            Ok(None) => return Response::Refused("it has no use for the copy".to_owned()),
+            Err(_) => return Response::Underway,
         };
         let writer = target.0.clone();
         match scheduler.offload(move || writer.append(part, &body)).await {
@@ -67,17 +69,25 @@ pub(super) async fn send(
     replicator: Arc<Replicator>,
     scheduler: Arc<dyn Scheduler>,
     (key, version): KeyAndVersion,
-    copies: Vec<(usize, usize, Record)>,
+    copies: Vec<(usize, u64, Record)>,
 ) -> Result<()> {
     let (largest, replicator) = (copies.iter().map(|(.., record)| record.length).max().unwrap_or(0), &replicator);
-    let send = |(peer, part, record): (usize, usize, Record)| {
+    let send = |(peer, part, record): (usize, u64, Record)| {
+        let (node, length) = (replicator.members[peer], record.length as usize);
         let body = scheduler.offload(move || record.read());
         async move {
-            let request = Request::Copy { key, version, part: part as u64, body: body.await?.into() };
-            match replicator.call(replicator.members[peer], &request).await {
-                Ok(Response::Done) => Ok(()),
-                other => Err(Interrupted::Link { peer, cause: format!("it took no checkpoint: {other:?}") }),
+            let request = Request::Copy { key, version, part, body: body.await?.into() };
+            loop {
+                match replicator.call(node, &request).await {
+                    Ok(Response::Underway) => {}
+                    Ok(Response::Done) => break,
+                    other => {
+                        return Err(Interrupted::Link { peer, cause: format!("it took no checkpoint: {other:?}") });
+                    }
+                }
             }
+            replicator.traffic.count_copied(length);
+            Ok(())
         }
     };
     stream::iter(copies).map(Ok).try_for_each_concurrent(at_once_in_background(largest), send).await

@@ -1,7 +1,7 @@
 //! The files in which a node keeps its parts of a checkpoint.
 //!
 //! A file is written once, by one process in one epoch. It is a series of records, each with a header and a body that
-//! have a checksum apiece. The first record describes the whole checkpoint, and each of the others holds one part.
+//! have a checksum apiece. The first record describes the whole checkpoint, and each of the others holds one part or a [`Tally`].
 //! A damaged body costs that part, and a damaged header costs the rest of the file.
 
 use std::io;
@@ -21,6 +21,26 @@ const PARTS_PER_FILE: usize = 16;
 const MOST_FILES: usize = 8;
 /// The number of the record that describes the checkpoint.
 pub(super) const DESCRIPTION: u64 = u64::MAX;
+
+/// The number of the parts that one rank has contributed. It is saved and copied as a part is, in the number of an empty record.
+/// So the survivors of a team can tell whether they have all parts, although no node has ever known how many there are.
+pub(super) struct Tally {
+    pub rank: usize,
+    pub parts: usize,
+}
+
+impl Tally {
+    const MARK: u64 = 1 << 63;
+
+    pub fn number(&self) -> u64 {
+        Self::MARK | (self.rank as u64) << 32 | self.parts as u64
+    }
+
+    pub fn of_number(number: u64) -> Option<Self> {
+        let rest = number.checked_sub(Self::MARK)?;
+        Some(Self { rank: (rest >> 32) as usize, parts: rest as u32 as usize })
+    }
+}
 
 /// What the name of a file says about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

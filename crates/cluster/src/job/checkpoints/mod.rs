@@ -1,11 +1,14 @@
 //! Keeps the checkpoints of the assembly's stages on the nodes' disks.
 //!
-//! A node writes each part that it contributes to its own disk, and sends copies to its partners. When a team begins,
-//! every node reads and checks what it has, and one [`survey`] shows of which checkpoints all parts are there.
+//! A node writes each part that it contributes to its own disk, and goes on with its work while [`copies`] travel to its partners.
+//! So saving takes no step, and a loss in the next few steps costs the work since the checkpoint before. Under churn the next
+//! step waits for the copies. The team also waits for those of a replacement that makes others needless, such as the graph.
+//! See `journal/copies-behind-the-work.md`.
+//! When a team begins, every node reads and checks what it has, and one [`survey`] shows of which checkpoints all parts are there.
 //!
 //! A replacement is small beside the reads, and stands for all work so far. So a team of three hosts or more gives each of its
 //! parts three copies, and no two hosts can take one with them. A supplement stands for little, and has as many copies as a batch.
-//! Once a part of either has fewer than that, its [`copies`] are restored in the background. The team waits only
+//! Once a part of either has fewer than that, its copies are restored in the background. The team waits only
 //! for those of a replacement that one more loss would destroy. Under churn it keeps up all three, so that this is rare.
 //!
 //! # Invariants
@@ -22,16 +25,15 @@ mod file;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use thresh_assembly::{Checkpoint, Checkpoints, Role};
-use thresh_exchange::{Result, Scheduler, Sink};
+use thresh_assembly::{Checkpoint, Checkpoints, Parts, Role};
+use thresh_exchange::{Result, Scheduler};
 
 pub(crate) use self::copies::IncomingCopies;
-use self::file::{Name, Writer};
+use self::file::{Name, Tally, Writer};
 use self::survey::{Description, Held, survey};
 use super::context::{Member, NodeContext};
 use crate::platform::Disk;
@@ -45,27 +47,34 @@ const SUMMARY_ONLY: u64 = 0;
 /// The copies of each part of a replacement, in a team of as many hosts.
 const COPIES: usize = 3;
 
+/// The steps that a node may take before its copies must have arrived. Most are short, and wait for one slow host while the others copy.
+const STEPS_TO_COPY: u32 = 12;
+
 /// The checkpoints as one node sees them in one epoch.
 pub(super) struct DiskCheckpoints<'a> {
     member: &'a Member,
-    disk: &'a dyn Disk,
+    disk: &'a Arc<dyn Disk>,
     scheduler: &'a Arc<dyn Scheduler>,
     replicator: &'a Arc<Replicator>,
-    incoming: &'a IncomingCopies,
+    incoming: &'a Arc<IncomingCopies>,
     /// The keys under which some node has a file, each with the version that is whole. All members have the same.
     on_disk: Mutex<BTreeMap<u64, Option<Held>>>,
     /// The keys of the supplements, and of the checkpoints without parts, that this job has used in this epoch.
     in_use: Mutex<BTreeSet<u64>>,
     /// How many times this node has made files in this epoch.
     writers: AtomicU64,
+    /// Differs for every team, and changes with each checkpoint that it saves. All members have the same.
+    latest_version: AtomicU64,
 }
 
 impl<'a> DiskCheckpoints<'a> {
     /// Returns once suppliers have handed over the parts that only they hold. The whole team must call this.
     pub fn open(member: &'a Member, node: &'a NodeContext, replicator: &'a Arc<Replicator>) -> Result<Self> {
-        let (disk, scheduler, incoming) = (&*node.disk, &node.scheduler, &node.incoming_copies);
-        let (mut found, (on_disk, in_use, writers)) = (survey(&member.team, disk)?, Default::default());
-        let checkpoints = Self { member, disk, scheduler, replicator, incoming, on_disk, in_use, writers };
+        let (disk, scheduler, incoming) = (&node.disk, &node.scheduler, &node.incoming_copies);
+        let (mut found, team_id) = survey(&member.team, &**disk, member.unique_id)?;
+        let ((on_disk, in_use, writers), latest_version) = (Default::default(), team_id.into());
+        let checkpoints =
+            Self { member, disk, scheduler, replicator, incoming, on_disk, in_use, writers, latest_version };
         for (&key, held) in found.iter_mut().filter_map(|(key, held)| Some((key, held.as_mut()?))) {
             if held.version == SUMMARY_ONLY && !held.is_described_here && !checkpoints.is_supplier(member.rank()) {
                 checkpoints.create(key, held.version, &held.description, 0)?;
@@ -92,7 +101,7 @@ impl<'a> DiskCheckpoints<'a> {
     }
 
     fn has_copies(&self, held: &Held, copies: usize) -> bool {
-        held.holders.iter().all(|holders| self.member.placement.are_enough(holders, copies))
+        held.holders.values().all(|holders| self.member.placement.are_enough(holders, copies))
     }
 
     /// Starts to take the copies that a checkpoint lacks. The future sends this node's share of them.
@@ -108,7 +117,7 @@ impl<'a> DiskCheckpoints<'a> {
             self.incoming.open((key, held.version), writer, member.team.interrupter());
         }
         for (&part, record) in &held.share {
-            let targets = member.placement.targets(&holders[part], copies, lacking.len()).into_iter();
+            let targets = member.placement.targets(&holders[&part], copies, lacking.len()).into_iter();
             lacking.extend(targets.filter(|&rank| !self.is_supplier(rank)).map(|rank| (rank, part, record.clone())));
         }
         Ok(copies::send(self.replicator.clone(), self.scheduler.clone(), (key, held.version), lacking))
@@ -117,21 +126,31 @@ impl<'a> DiskCheckpoints<'a> {
     fn create(&self, key: u64, version: u64, description: &Description, parts: usize) -> Result<Arc<Writer>> {
         let name = Name { key, version, writer: hash_of(&(self.member.unique_id, self.writers.fetch_add(1, Relaxed))) };
         let description = postcard::to_stdvec(description).expect("plain data can be encoded");
-        Ok(Arc::new(Writer::create(self.disk, name, &description, parts)?))
+        Ok(Arc::new(Writer::create(&**self.disk, name, &description, parts)?))
     }
 
-    /// Deletes this node's files of the other versions of a checkpoint, and of all others that have one of some roles
-    /// and are not in use.
-    fn delete_others(&self, key: u64, version: u64, roles: &[Role]) -> Result<()> {
+    /// Forgets the other versions of a checkpoint, and all others that have one of some roles and are not in use. This node's files of
+    /// them are deleted once every node is done with its `sending`.
+    fn replace_others(
+        &self,
+        (key, version): (u64, u64),
+        roles: &[Role],
+        sending: impl Future<Output = Result<()>> + Send + 'static,
+    ) -> Result<()> {
         let in_use = self.in_use.lock().clone();
         let is_needless = |other: u64| other != key && roles.contains(&role_of(other)) && !in_use.contains(&other);
         self.on_disk.lock().retain(|&other, _| !is_needless(other));
-        self.incoming.retain(|other| !is_needless(other));
-        for name in Name::list(self.disk)? {
-            if name.key == key && name.version != version || is_needless(name.key) {
-                self.disk.remove(&name.text())?;
-            }
-        }
+        let mut needless = Name::list(&**self.disk)?;
+        needless.retain(|name| name.key == key && name.version != version || is_needless(name.key));
+        let (disk, incoming) = (self.disk.clone(), self.incoming.clone());
+        let delete = move || {
+            // An earlier call may have listed the same files.
+            Name::list(&*disk)?.into_iter().filter(|name| needless.contains(name)).try_for_each(|name| {
+                incoming.close((name.key, name.version));
+                disk.remove(&name.text())
+            })
+        };
+        self.member.team.do_behind(if self.member.is_under_churn { 0 } else { STEPS_TO_COPY }, sending, delete);
         Ok(())
     }
 }
@@ -164,7 +183,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
             self.in_use.lock().insert(key);
         } else {
             // The team that saved it may have been interrupted before it could do this.
-            self.delete_others(key, found.version, &[Role::Replacement])?;
+            self.replace_others((key, found.version), &[Role::Replacement], async { Ok(()) })?;
         }
         Ok(Some(found.into_checkpoint()))
     }
@@ -174,60 +193,56 @@ impl Checkpoints for DiskCheckpoints<'_> {
         key: u64,
         role: Role,
         summary: Vec<u8>,
-        parts: usize,
+        parts: Parts,
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Checkpoint> {
         let (key, team) = (key_on_disk(key, role), &*self.member.team);
-        let writers = team.all_gather((parts, self.member.unique_id))?;
-        let parts_before = |rank: usize| writers[..rank].iter().map(|&(parts, _)| parts).sum::<usize>();
-        let (version, first) = (hash_of(&(key, &writers)), parts_before(team.rank()));
-        let description = Description { parts: parts_before(team.size()), summary: summary.into() };
+        let version = hash_of(&(key, self.latest_version.load(Relaxed)));
+        self.latest_version.store(version, Relaxed);
+        let (numbers, description) =
+            (parts.numbers(team), Description { writers: team.size(), summary: summary.into() });
+        let writer = self.create(key, version, &description, numbers.len())?;
+        self.incoming.open((key, version), writer.clone(), team.interrupter());
 
-        let (writer, share) = (self.create(key, version, &description, parts)?, Vec::from_iter(first..first + parts));
-        let copies = self.copies(role);
-        let placement = self.member.placement_by_speed();
-        let records = team.exchange_into(writer.clone(), |post| {
-            team.map(share.clone(), |number| {
-                let body = part(number - first)?;
-                // Every node deals its parts to its partners in the same turns, so each is sent as many as the others.
-                for rank in placement.first_targets(copies, number - first) {
-                    post.send(rank, number as u64, &body)?;
-                }
-                Ok((number, writer.append(number as u64, &body)?))
-            })
-        })?;
+        let tally = Tally { rank: team.rank(), parts: numbers.len() }.number();
+        let write = |(index, number)| Ok((number as u64, writer.append(number as u64, &part(index)?)?));
+        let mut records = team.map(numbers.into_iter().enumerate().collect(), write)?;
+        records.push((tally, writer.append(tally, &[])?));
+
+        let (placement, copies, mut to_send) = (self.member.placement_by_speed(), self.copies(role), Vec::new());
+        for (turn, (number, record)) in records.iter().enumerate() {
+            // Every node deals its parts to its partners in the same turns, so each is sent as many as the others.
+            let targets = placement.first_targets(copies, turn);
+            to_send.extend(targets.into_iter().map(|rank| (rank, *number, record.clone())));
+        }
+        let sending = copies::send(self.replicator.clone(), self.scheduler.clone(), (key, version), to_send);
+
         let is_in_use = |it: &u64| *it != key && role_of(*it) == Role::Replacement && self.in_use.lock().contains(it);
-        let replaces_any = !self.on_disk.lock().keys().all(is_in_use);
+        let replaces_any = role == Role::Replacement && !self.on_disk.lock().keys().all(is_in_use);
         let saved = Held::saved(version, description, records.into_iter().collect());
         self.on_disk.lock().insert(key, Some(saved.clone()));
-        if role == Role::Replacement {
+        let replaced: &[Role] = if role == Role::Replacement {
             self.in_use.lock().retain(|&key| role_of(key) != Role::Supplement);
-            if replaces_any {
-                self.member.barrier()?;
-                self.delete_others(key, version, &[Role::Replacement, Role::Supplement])?;
-            }
+            &[Role::Replacement, Role::Supplement]
         } else {
             // A job saves its supplements in order, so those that it has not used by now are of no use to it. Under churn it
             // may be filling a gap before them.
             self.in_use.lock().insert(key);
-            self.delete_others(key, version, if self.member.is_under_churn { &[] } else { &[Role::Supplement] })?;
+            if self.member.is_under_churn { &[] } else { &[Role::Supplement] }
+        };
+        self.replace_others((key, version), replaced, sending)?;
+        if replaces_any {
+            team.catch_up()?;
         }
         Ok(saved.into_checkpoint())
     }
 
     fn save_summary(&self, key: u64, role: Role, summary: Vec<u8>) -> Result<()> {
-        let (key, description) = (key_on_disk(key, role), Description { parts: 0, summary: summary.into() });
+        let (key, description) = (key_on_disk(key, role), Description { writers: 0, summary: summary.into() });
         self.in_use.lock().insert(key);
         self.create(key, SUMMARY_ONLY, &description, 0)?;
         self.on_disk.lock().insert(key, Some(Held::saved(SUMMARY_ONLY, description, BTreeMap::new())));
         Ok(())
-    }
-}
-
-/// Takes the copies that other nodes send, each tagged with the number of its part.
-impl Sink for Writer {
-    fn accept(&self, _: usize, part: u64, body: &[u8]) -> io::Result<()> {
-        self.append(part, body).map(drop)
     }
 }
 

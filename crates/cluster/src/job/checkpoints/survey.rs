@@ -6,13 +6,15 @@ use serde::{Deserialize, Serialize};
 use thresh_assembly::Checkpoint;
 use thresh_exchange::{Result, Team};
 
-use super::file::{self, DESCRIPTION, Name, Record};
+use super::file::{self, DESCRIPTION, Name, Record, Tally};
 use crate::platform::Disk;
+use crate::source::hash_of;
 
 /// The first record of every file of a checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Description {
-    pub parts: usize,
+    /// The number of the ranks that have contributed to it.
+    pub writers: usize,
     pub summary: bytes::Bytes,
 }
 
@@ -21,50 +23,54 @@ pub(super) struct Description {
 pub(super) struct Held {
     pub version: u64,
     pub description: Description,
-    /// The ranks that hold each part. It is empty once the team has seen to their copies.
-    pub holders: Vec<Vec<usize>>,
-    /// The parts that this node is to read.
-    pub share: BTreeMap<usize, Record>,
+    /// The ranks that hold each part and each tally. It is empty once the team has seen to their copies.
+    pub holders: Holders,
+    /// Those of them that this node is to read.
+    pub share: BTreeMap<u64, Record>,
     /// Whether this node's disk has the description.
     pub is_described_here: bool,
 }
 
 impl Held {
     /// One that this team has just saved.
-    pub fn saved(version: u64, description: Description, share: BTreeMap<usize, Record>) -> Self {
-        Self { version, description, holders: Vec::new(), share, is_described_here: true }
+    pub fn saved(version: u64, description: Description, share: BTreeMap<u64, Record>) -> Self {
+        Self { version, description, holders: Holders::new(), share, is_described_here: true }
     }
 
     pub fn into_checkpoint(self) -> Checkpoint {
-        let Self { version, description: Description { parts, summary }, share: records, .. } = self;
-        let share = records.keys().copied().collect();
-        Checkpoint { version, summary: summary.into(), parts, share, read: Box::new(move |part| records[&part].read()) }
+        let Self { version, description, share: records, .. } = self;
+        let share = records.keys().filter(|&&it| Tally::of_number(it).is_none()).map(|&it| it as usize).collect();
+        let read = Box::new(move |part| records[&(part as u64)].read());
+        Checkpoint { version, summary: description.summary.into(), share, read }
     }
 }
 
 pub(super) type KeyAndVersion = (u64, u64);
 
+/// Some ranks for the number of each record.
+type Holders = BTreeMap<u64, Vec<usize>>;
+
 /// What one node holds of one version of a checkpoint.
 #[derive(Default)]
 struct Holding {
     description: Option<Description>,
-    parts: BTreeMap<usize, Record>,
+    parts: BTreeMap<u64, Record>,
 }
 
 /// What some members hold of one version.
 #[derive(Default, Serialize, Deserialize)]
 struct Known {
-    /// The least rank that has the description, and the number of parts according to that.
+    /// The least rank that has the description, and the number of writers according to that.
     describer: Option<(usize, usize)>,
     describers: usize,
     /// Each rank that has any parts, with those.
-    parts: Vec<(usize, Vec<usize>)>,
+    parts: Vec<(usize, Vec<u64>)>,
 }
 
 impl Known {
     fn of(rank: usize, Holding { description, parts }: &Holding) -> Self {
         Self {
-            describer: description.as_ref().map(|it| (rank, it.parts)),
+            describer: description.as_ref().map(|it| (rank, it.writers)),
             describers: description.iter().len(),
             parts: Vec::from_iter((!parts.is_empty()).then(|| (rank, parts.keys().copied().collect()))),
         }
@@ -77,20 +83,25 @@ impl Known {
     }
 
     /// The ranks that hold each part, unless one is lost.
-    fn holders(&self) -> Option<Vec<Vec<usize>>> {
-        let mut holders = vec![Vec::new(); self.describer?.1];
-        self.parts.iter().for_each(|(rank, parts)| parts.iter().for_each(|&part| holders[part].push(*rank)));
-        holders.iter().all(|it| !it.is_empty()).then_some(holders)
+    fn holders(&self) -> Option<Holders> {
+        let mut holders = Holders::new();
+        for (rank, parts) in &self.parts {
+            parts.iter().for_each(|&part| holders.entry(part).or_default().push(*rank));
+        }
+        let tallies = Vec::from_iter(holders.keys().filter_map(|&number| Tally::of_number(number)));
+        let has_all_parts = holders.len() == tallies.iter().map(|it| 1 + it.parts).sum::<usize>();
+        (tallies.len() == self.describer?.1 && has_all_parts).then_some(holders)
     }
 }
 
-/// Gives each key under which some member has a file, with a whole version if there is one. The whole team must call this.
-pub(super) fn survey(team: &Team, disk: &dyn Disk) -> Result<BTreeMap<u64, Option<Held>>> {
+/// Gives each key under which some member has a file, with a whole version if there is one. Also gives a number that differs for
+/// every team, if each member has a `unique_id`. The whole team must call this.
+pub(super) fn survey(team: &Team, disk: &dyn Disk, unique_id: u64) -> Result<(BTreeMap<u64, Option<Held>>, u64)> {
     let (mut holdings, rank) = (holdings(team, disk)?, team.rank());
     let own = BTreeMap::from_iter(holdings.iter().map(|(&id, holding)| (id, Known::of(rank, holding))));
-    let known = team.all_reduce(own, |mut all, others| {
+    let (known, team_id) = team.all_reduce((own, unique_id), |(mut all, first_id), (others, other_id)| {
         others.into_iter().for_each(|(id, known)| all.entry(id).or_default().merge(known));
-        all
+        (all, hash_of(&(first_id, other_id)))
     })?;
 
     let (mut found, mut whole) = (BTreeMap::from_iter(known.keys().map(|&(key, _)| (key, None))), BTreeMap::new());
@@ -108,11 +119,11 @@ pub(super) fn survey(team: &Team, disk: &dyn Disk) -> Result<BTreeMap<u64, Optio
     }
     for (key, (version, holders, Holding { description, parts: mut share }, _)) in whole {
         let (readers, is_described_here) = (choose_readers(&holders, team.size()), description.is_some());
-        share.retain(|&part, _| readers[part] == rank);
+        share.retain(|part, _| readers[part] == rank);
         let description = description.or_else(|| lacking.remove(&key)?).expect("a member has sent it");
         found.insert(key, Some(Held { version, description, holders, share, is_described_here }));
     }
-    Ok(found)
+    Ok((found, team_id))
 }
 
 /// Reads and checks all that this node has. Whatever cannot be read is left out, and a file that adds nothing is deleted.
@@ -128,7 +139,7 @@ fn holdings(team: &Team, disk: &dyn Disk) -> Result<BTreeMap<KeyAndVersion, Hold
         for (_, record) in records.extract_if(.., |(number, _)| *number == DESCRIPTION) {
             *description = description.take().or_else(|| postcard::from_bytes(&record.read().ok()?).ok());
         }
-        parts.extend(records.into_iter().map(|(number, record)| (id, number as usize, record)));
+        parts.extend(records.into_iter().map(|(number, record)| (id, number, record)));
     }
     for (id, number, record) in team.map(parts, |it| Ok(it.2.read().is_ok().then_some(it)))?.into_iter().flatten() {
         holdings.entry(id).or_default().parts.insert(number, record);
@@ -137,14 +148,15 @@ fn holdings(team: &Team, disk: &dyn Disk) -> Result<BTreeMap<KeyAndVersion, Hold
 }
 
 /// Gives one of the holders of each part.
-fn choose_readers(holders: &[Vec<usize>], ranks: usize) -> Vec<usize> {
-    let (mut loads, mut readers) = (vec![0; ranks], vec![0; holders.len()]);
-    let mut parts = Vec::from_iter(0..holders.len());
+fn choose_readers(holders: &Holders, ranks: usize) -> BTreeMap<u64, usize> {
+    let (mut loads, mut readers) = (vec![0; ranks], BTreeMap::new());
+    let mut parts = Vec::from_iter(holders);
     // The parts that leave no choice come first, so that their holders are given fewer of the others.
-    parts.sort_by_key(|&part| holders[part].len());
-    for part in parts {
-        readers[part] = *holders[part].iter().min_by_key(|&&rank| loads[rank]).expect("no part is lost");
-        loads[readers[part]] += 1;
+    parts.sort_by_key(|(_, holders)| holders.len());
+    for (&part, holders) in parts {
+        let reader = *holders.iter().min_by_key(|&&rank| loads[rank]).expect("no part is lost");
+        loads[reader] += usize::from(Tally::of_number(part).is_none());
+        readers.insert(part, reader);
     }
     readers
 }

@@ -51,7 +51,7 @@ pub(crate) struct NodeContext {
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
     /// The batches that this node is to read in the present pass, which others may ask to take over.
     pub backlog: watch::Sender<Option<Arc<Backlog>>>,
-    pub incoming_copies: IncomingCopies,
+    pub incoming_copies: Arc<IncomingCopies>,
     /// Answers lookups, once counting is over.
     pub query_index: Mutex<Option<Arc<QueryIndex>>>,
     /// The result files, once this node has taken part in publishing them.

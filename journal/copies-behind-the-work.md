@@ -1,0 +1,34 @@
+# Copies behind the work
+
+## The problem
+
+A checkpoint took two or three steps: a gathering that numbered its parts, an exchange that carried the copies, and for a replacement a
+barrier before the earlier one was deleted. The default assembly on several hosts saves six. In the trace of 16 Gb on 240 hosts, the exchanges were among the 40 longest steps.
+One slow host held up its four partners there for 1.7 to 3 s, and they then held up the next step. A replay of the trace gave 5 to 6 s of 93 for taking them out.
+
+## The design
+
+- A node writes its parts to its own disk and goes on. The copies travel by the calls that already restored lost ones.
+- **No gathering.** The version follows from a digest of the team, which the survey brings, and a count of its checkpoints. Parts are numbered by rank. Nobody knows how many there are, so each
+  rank adds an empty record with its own count, which is copied like a part. A version is whole if it has the tallies of all its writers, and as many parts as they add up to.
+  Carried contigs and saved tasks need numbers without gaps. Their stages had a reduction just before, which now brings the counts.
+- **No barrier.** Each node waits for its own copies before the thirteenth step after the save. When that step has ended, all copies of all nodes have arrived, and each node deletes what has been replaced.
+  Under churn it waits before the next step. Publishing waits too, so a job that is requeued while it publishes still only publishes.
+- **The graph is still waited for,** in one step instead of three, as is any replacement that makes others needless. The first build left it to the background too, and
+  `the_graph_is_built_once_though_most_hosts_that_saved_it_are_lost` failed: a host that is lost as the work on the pairs begins then costs the cleaning again. That is promised not to happen, so the
+  design gave way. The graph's copies took 1.3 and 1.7 s in the two traces, and those of the unitigs, the extensions and the contigs 3.6 and 5.4 s.
+
+## Options that lost
+
+| How to learn that all copies have arrived | Why not |
+|---|---|
+| A flag on every reduction and end mark | It changes every kind of step, and gives no moment by which a checkpoint is known to be safe |
+| A barrier of calls along a tree, in the background | New connections and time-outs, and again no such moment |
+| At the next save | The unitigs and the piles would stay on the disk through all of the work on the pairs, when it is fullest |
+
+The twelve steps were not tuned.
+
+## What it costs
+
+A host that is lost while its copies are under way costs the work since the checkpoint before. That is counting only for the lost shards, as for any loss in the steps before.
+Each part is read back and checked once for each copy, from the page cache.
