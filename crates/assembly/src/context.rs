@@ -1,9 +1,9 @@
 //! Everything that a stage is given besides its input.
 
 use std::fmt::Debug;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::Mutex;
-use thresh_exchange::{Interrupted, Result, Team};
+use thresh_exchange::{Inputs, Interrupted, Result, Task, TaskKind, Team};
 use thresh_reads::Batch;
 use thresh_rules::Options;
 
@@ -86,7 +86,8 @@ impl Context<'_> {
     }
 
     /// Calls `visit` with each batch for which `is_wanted` holds, and with its number. The whole team must call this,
-    /// and each batch is visited exactly once, on one thread of one node.
+    /// and each batch is visited exactly once, on one thread of one node. That may be any node that holds it, since those that are ahead
+    /// [take over](Team::share) from those that are behind.
     ///
     /// Each thread has a state of its own, which `new_state` makes. This gives the states of this node's threads.
     pub fn scan_reads<S: Send>(
@@ -95,25 +96,31 @@ impl Context<'_> {
         new_state: impl Fn() -> S + Sync,
         visit: impl Fn(&mut S, usize, &Batch) -> Result<()> + Sync,
     ) -> Result<Vec<S>> {
-        let visit = |state: &mut S, number| visit(state, number, &self.reads.store.get(number)?);
-        let own: Vec<usize> = self.reads.share.iter().copied().filter(|&number| is_wanted(number)).collect();
-        let mut stealing = self.reads.store.begin_scan(&is_wanted);
+        let own = self.reads.share.iter().copied().filter(|&number| is_wanted(number)).collect();
+        self.scan_batches(own, None, new_state, |state, task, batch| visit(state, task.number, batch))
+    }
+
+    /// The same for the batches that the nodes name as their `own`, which must be among those that they hold. A node that takes one over
+    /// is sent what its owner knows of it, if there are such `inputs`.
+    pub fn scan_batches<S: Send>(
+        &self,
+        own: Vec<usize>,
+        inputs: Option<Inputs>,
+        new_state: impl Fn() -> S + Sync,
+        visit: impl Fn(&mut S, Task, &Batch) -> Result<()> + Sync,
+    ) -> Result<Vec<S>> {
         self.progress.expect(own.len());
-        let states = Mutex::new(self.team.for_each(own.len(), &new_state, |state, index| {
-            if stealing.claim(own[index]) {
-                visit(state, own[index])?;
+        let unvisited = AtomicUsize::new(own.len());
+        let states = self.team.share(TaskKind::OfBatch, own, inputs).for_each(new_state, |state, task| {
+            let (is_own, batch) = (task.input.is_none(), self.reads.store.get(task.number)?);
+            visit(state, task, &batch)?;
+            if is_own {
+                unvisited.fetch_sub(1, Relaxed);
+                self.progress.advance();
             }
-            self.progress.advance();
             Ok(())
-        })?);
-        loop {
-            let stolen = stealing.steal()?;
-            if stolen.is_empty() {
-                return Ok(states.into_inner());
-            }
-            let reuse_state = || states.lock().pop().unwrap_or_else(&new_state);
-            let used = self.team.for_each(stolen.len(), reuse_state, |state, index| visit(state, stolen[index]))?;
-            states.lock().extend(used);
-        }
+        })?;
+        (0..unvisited.into_inner()).for_each(|_| self.progress.advance());
+        Ok(states)
     }
 }

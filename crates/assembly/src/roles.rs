@@ -14,7 +14,7 @@ use thresh_rules::library::GivenAs;
 use thresh_rules::long_reads::LongReads;
 
 use crate::context::Context;
-use crate::reads::{BatchStore, Lane, Reads, WorkStealing};
+use crate::reads::{BatchStore, Lane, Reads};
 use crate::stage::digest;
 
 /// The totals of some reads, by the number of their lane.
@@ -139,10 +139,6 @@ impl BatchStore for SplitReads<'_> {
         }
         let batch = self.given.reads.store.get(number)?;
         Ok(self.least_in(number, &batch).map(|least| batch.shorter_than(least)).unwrap_or(batch))
-    }
-
-    fn begin_scan(&self, is_wanted: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {
-        self.given.reads.store.begin_scan(is_wanted)
     }
 }
 

@@ -48,12 +48,10 @@ pub(crate) fn find_mates(context: &Context, graph: &UnitigGraph) -> Result<Optio
         return Ok(None);
     }
     let (sought, one_in) = words_of_mates(context, graph, &probes(context)?)?;
-    let searched = reads.share.iter().copied().filter(|&number| reads.lengths[reads.lane_of(number)].singles > 0);
-    let searched = Vec::from_iter(searched);
-    context.progress.expect(searched.len());
-    let own = team.map(searched, |number| {
-        context.progress.advance();
-        Ok(best_rows(&reads.store.get(number)?, reads.lane_of(number), &sought, one_in))
+    let has_singles = |number| reads.lengths[reads.lane_of(number)].singles > 0;
+    let own = context.scan_reads(has_singles, Rows::new, |rows, number, batch| {
+        *rows = merge(std::mem::take(rows), best_rows(batch, reads.lane_of(number), &sought, one_in));
+        Ok(())
     })?;
     let rows = team.all_reduce(own.into_iter().fold(Rows::new(), merge), merge)?;
     Ok(rows.iter().find_map(|(&probed, rows)| {

@@ -11,6 +11,8 @@
 //!   frames.
 //! - In a [conversation](Team::converse), each message is handled as it comes, and may cause others.
 //!
+//! Between steps or within one, nodes that are ahead may [take over tasks](Team::share) from those that are behind.
+//!
 //! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and the
 //! caller has to form a new team from the nodes that are left.
 //!
@@ -33,6 +35,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod backlog;
 mod frame;
 mod gauges;
 mod grid;
@@ -54,6 +57,7 @@ mod termination;
 mod transit;
 mod writer;
 
+pub use backlog::{Backlog, Grant, Inputs, Plea, Task};
 pub use gauges::Gauges;
 pub use grid::{Grid, Routing};
 pub use scheduler::{Scheduler, Threads};
@@ -61,7 +65,7 @@ pub use setup::Setup;
 pub use shares::Shares;
 pub use sink::{Message, Sink};
 pub use sums::Sums;
-pub use team::{Interrupter, Post, Team, Volume};
+pub use team::{Answer, Broker, Interrupter, Post, SharedTasks, TaskKind, Team, Volume};
 pub use transit::Inflow;
 
 use tokio::io::{AsyncRead, AsyncWrite};

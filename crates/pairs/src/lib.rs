@@ -138,7 +138,7 @@ pub fn contigs<const W: usize>(
     let Some(distant) = Distant::find(team, rules, batches, &first.sequences.contigs)? else { return Ok(Ok(first)) };
     let Joined { lanes, mut totals, sequences, .. } = first;
     drop(sequences);
-    let batches = Batches { get: &|number| distant.hide(number, (batches.get)(number)?), ..*batches };
+    let batches = Batches { get: &|number| distant.hide(number, (batches.get)(number)?), may_move: false, ..*batches };
     let hooks = &Hooks { waypoints: &(), ..*hooks };
     let second = join::<W>(team, graph, rules, &batches, &Memo::default(), stores[1], hooks)?;
     Ok(second.map(|second| {
@@ -174,7 +174,7 @@ fn join<const W: usize>(
         Some(saved) => saved,
         None => {
             let measured = measure_inserts(team, graph, placed()?, batches)?;
-            waypoints.save_placements(&measured)?;
+            waypoints.save_placements(&Vec::from_iter(placed()?.batches.iter().map(|it| it.0)), &measured)?;
             measured
         }
     };

@@ -18,8 +18,8 @@ pub trait Waypoints {
         Ok(())
     }
 
-    /// Saves those from the memo, with the inserts.
-    fn save_placements(&self, _inserts: &(InsertSample, LaneSamples)) -> Result<()> {
+    /// Saves those of some batches from the memo, with the inserts.
+    fn save_placements(&self, _batches: &[usize], _inserts: &(InsertSample, LaneSamples)) -> Result<()> {
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
-use thresh_exchange::Result;
+use thresh_exchange::{Result, TaskKind};
 use thresh_table::{Plan, Remedies, Sample};
 
 use crate::context::Context;
@@ -32,8 +32,8 @@ pub(super) fn plan(context: &Context, k: usize, least_kmers: u64) -> Result<Plan
 
     let empty = || Sample::new(k, kmers, team.size());
     let tools = || (empty(), Vec::new());
-    let samples = team.for_each(batches.len(), tools, |(sample, spans), index| {
-        let batch = reads.store.get(batches[index])?;
+    let samples = team.share(TaskKind::OfBatch, batches, None).for_each(tools, |(sample, spans), task| {
+        let batch = reads.store.get(task.number)?;
         let all = batch.stretches(spans);
         let chosen: Vec<_> = all.spans.iter().step_by(read_stride).cloned().collect();
         sample.add(Stretches { spans: &chosen, ..all });

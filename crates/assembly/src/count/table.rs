@@ -252,10 +252,12 @@ impl Table {
     fn add_up(&self, context: &Context) -> Result<Tally> {
         let mut own = Tally::default();
         self.sealed.values().for_each(|sealed| own.merge(&sealed.tally));
-        context.team.all_reduce(own, |mut all, more| {
-            all.merge(&more);
-            all
-        })
+        let (all, balance) =
+            context.team.all_reduce((own, context.team.task_balance()), |(mut all, balance), more| {
+                all.merge(&more.0);
+                (all, balance.wrapping_add(more.1))
+            })?;
+        context.verify("the checksums of the tasks that were skipped or done twice", balance, 0).map(|()| all)
     }
 }
 

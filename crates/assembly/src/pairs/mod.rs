@@ -282,6 +282,7 @@ fn with_batches<T>(context: &Context, k: usize, in_contigs: &[usize], work: impl
         all_pairs: reads.ordinary_pairs(context.options),
         mate_libraries: &Vec::from_iter(in_contigs.iter().map(share)),
         lane_of: &|number| reads.lane_of(number),
+        may_move: true,
         get: &get,
     })
 }

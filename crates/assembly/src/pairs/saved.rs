@@ -79,9 +79,8 @@ impl Waypoints for TaskWaypoints<'_> {
         self.placements.borrow().restore(&wanted, |at, record| memo.take(team, wanted[at], record))
     }
 
-    fn save_placements(&self, inserts: &(InsertSample, LaneSamples)) -> Result<()> {
-        let Self { batches, memo, .. } = *self;
-        self.placements.borrow_mut().save(inserts, batches.to_vec(), |at| memo.record(batches[at]))
+    fn save_placements(&self, batches: &[usize], inserts: &(InsertSample, LaneSamples)) -> Result<()> {
+        self.placements.borrow_mut().save(inserts, batches.to_vec(), |at| self.memo.record(batches[at]))
     }
 
     fn contigs(&self) -> Result<Option<(Sequences, Figures)>> {

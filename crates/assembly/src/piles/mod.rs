@@ -1,9 +1,10 @@
 //! The stage that spells the thinly read stretches, as [`thresh_rules::piles`] defines it. It takes three exchanges.
 //!
-//! 1. Each node sends the fingerprints of the marks in its reads to the buckets that count them. It may take over batches from a slow node.
+//! 1. Each node sends the fingerprints of the marks in its reads to the buckets that count them.
 //! 2. The buckets answer with their levels.
 //! 3. Each node sends the reads of its thin marks to their piles.
 //!
+//! A node may take over batches from a slow one in the first and in the last, where their answers come with them.
 //! The piles are spelt while they are saved. The survivors of a loss [keep](kept) their part of the first exchange.
 //! Under churn, the answers to each batch are [saved](crate::saved_tasks) too.
 
@@ -17,10 +18,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_dna::{Instructions, LETTERS, Stretches, mix};
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Inputs, Result, Team};
 use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, MARK_LENGTH, MARK_REACH, PiledRead, Piling, bases_of, fingerprint};
-use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, together};
+use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, all_to_all, together};
 
 use self::counter::{Answer, Counter, write_list};
 pub(crate) use self::kept::KeptMarks;
@@ -59,24 +60,23 @@ pub(crate) fn gather(context: &Context, kept: &mut KeptMarks, piling: Piling, k:
     let of_piles = layout(expected_marks(reads) / MARKS_PER_PART);
 
     let mut saved = SavedTasks::find(context, digest(&(reads.digest, "levels", piling)))?;
-    context.progress.expect(reads.share.len());
     let piled = if let Some(buckets) = saved.note() {
         kept.use_for(context, buckets);
-        let answers = RecordBuckets::new(reads.share.len().clamp(1, of_batches.buckets_per_node), team.pool());
-        saved.restore(&reads.share, |at, piece| Ok(answers.append(at % answers.count(), piece)?))?;
-        send_to_piles(context, piling, &answers, kept, of_piles)?
+        let answers = Mutex::new(BTreeMap::new());
+        saved.restore(&reads.share, |at, piece| {
+            let list = RecordList::new(piece.to_vec(), team.pool())?;
+            answers.lock().insert(reads.share[at], list);
+            Ok(())
+        })?;
+        send_to_piles(context, piling, answers.into_inner(), kept, of_piles)?
     } else {
         let missing = kept.agree(context, nodes * buckets_of_marks(expected_marks(reads), nodes as u64))?;
         let scanned = send_lists(context, kept, &missing)?;
         let answers = answer(context, piling, kept, (missing.len() < kept.buckets).then_some(&scanned), of_batches)?;
-        saved.save(&kept.buckets, scanned.clone(), |at| {
-            let (batch, mut piece) = (scanned[at], Vec::new());
-            answers.buckets().scan(bucket_of(batch, of_batches), |words| {
-                Answer::read_all(words).filter(|it| it.0.batch == batch).for_each(|it| it.write(&mut piece));
-            })?;
-            Ok(piece)
-        })?;
-        send_to_piles(context, piling, answers.buckets(), kept, of_piles)?
+        let answers = by_batch(team, answers)?;
+        let piece = |at: usize| answers.get(&scanned[at]).map_or(Ok(Vec::new()), |it| Ok(it.read()?.to_vec()));
+        saved.save(&kept.buckets, scanned.clone(), piece)?;
+        send_to_piles(context, piling, answers, kept, of_piles)?
     };
     *kept = KeptMarks::default();
     Ok(Piles { reads: piled, piling, k })
@@ -159,23 +159,37 @@ fn answer(
     })
 }
 
+/// Gives the answers to each batch that has any, by its number.
+fn by_batch(team: &Team, answers: Inbox) -> Result<BTreeMap<usize, RecordList>> {
+    let lists = answers.map(team, |bucket| {
+        let mut lists = BTreeMap::<usize, Vec<Word>>::new();
+        bucket.records::<Answer>().for_each(|answer| answer.write(lists.entry(answer.0.batch).or_default()));
+        let keep = |(batch, list): (usize, Vec<Word>)| Ok((batch, RecordList::new(list, team.pool())?));
+        lists.into_iter().map(keep).collect::<Result<Vec<_>>>()
+    })?;
+    Ok(lists.into_iter().flatten().collect())
+}
+
 /// Gives the reads of this node's piles, from the answers to its batches.
 fn send_to_piles(
-    Context { team, reads, progress, .. }: &Context,
+    context: &Context,
     piling: Piling,
-    answers: &RecordBuckets,
+    answers: BTreeMap<usize, RecordList>,
     kept: &KeptMarks,
     of_piles: BucketLayout,
 ) -> Result<Inbox> {
-    let tools = <(Marks, Vec<_>, Vec<_>)>::default;
-    shuffle(team, of_piles, answers.non_empty(), tools, |(marks, spans, levels), bucket, outbox| {
-        let bucket = answers.take(bucket)?;
-        let mut answers = Vec::from_iter(bucket.records::<Answer>());
-        answers.sort_unstable_by_key(|it| it.0.batch);
-        answers.chunk_by(|a, b| a.0.batch == b.0.batch).try_for_each(|answers| {
-            let batch = reads.store.get(answers[0].0.batch)?;
-            let stretches = batch.stretches(spans);
-            let cache = kept.of(answers[0].0.batch);
+    let (own, bytes) = answers.iter().map(|(&batch, list)| (batch, list.words() * size_of::<Word>())).unzip();
+    let answers = Arc::new(Mutex::new(answers));
+    let take = move |batch| {
+        let list = answers.lock().remove(&batch).expect("each batch is taken once");
+        list.read().map(|it| it.as_flattened().to_vec())
+    };
+    let inputs = Inputs::new(bytes, take.clone());
+    let ([piled], []) = together(context.team, [of_piles], |[channel]| {
+        let tools = <(Marks, Vec<_>, Vec<_>)>::default;
+        context.scan_batches(own, Some(inputs), tools, |(marks, spans, levels), task, batch| {
+            let answers = task.input.map_or_else(|| take(task.number).map(Into::into), Ok)?;
+            let (stretches, cache) = (batch.stretches(spans), kept.of(task.number));
             let known = cache.get();
             let marks = known.as_deref().unwrap_or_else(|| {
                 marks.find(stretches, kept.buckets, Instructions::best());
@@ -183,11 +197,12 @@ fn send_to_piles(
             });
             levels.clear();
             levels.resize(marks.middles.len(), 0);
-            answers.iter().for_each(|answer| answer.apply(marks.bucket(answer.0.origin).0, levels));
-            progress.advance();
-            send_thin(stretches, &marks.middles, levels, piling, outbox)
-        })
-    })
+            Answer::read_all(answers.as_chunks().0).for_each(|it| it.apply(marks.bucket(it.0.origin).0, levels));
+            channel.with_outbox(|outbox| send_thin(stretches, &marks.middles, levels, piling, outbox))
+        })?;
+        Ok([])
+    })?;
+    Ok(piled)
 }
 
 /// Like [`all_to_all`], but each thread has some tools, which it uses for all of its items.

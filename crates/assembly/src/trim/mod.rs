@@ -27,7 +27,7 @@ pub use self::cache::TailCache;
 use crate::checkpoint::{Role, Slot, save_value};
 use crate::context::Context;
 use crate::progress::Phase;
-use crate::reads::{BatchStore, LaneLengths, Reads, WorkStealing};
+use crate::reads::{BatchStore, LaneLengths, Reads};
 use crate::stage::digest;
 
 const TRIM: Phase = Phase::named("trim");
@@ -125,10 +125,6 @@ impl BatchStore for TrimmedReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
         let Context { reads, node, .. } = self.given;
         Ok(self.cache.trim(&reads.store.get(number)?, reads.given_as(number), node.memory))
-    }
-
-    fn begin_scan(&self, is_wanted: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {
-        self.given.reads.store.begin_scan(is_wanted)
     }
 }
 

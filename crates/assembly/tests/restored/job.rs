@@ -5,7 +5,7 @@ use std::io;
 use parking_lot::Mutex;
 use thresh_assembly::{
     BatchStore, Context, Course, Finished, Lane, Node, PairsMemo, Phase, Progress, Reads, SampleMemo, SplitReads,
-    Tables, TailCache, TrimmedReads, Tuning, WorkStealing, Workload,
+    Tables, TailCache, TrimmedReads, Tuning, Workload,
 };
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Sequences, Text};
@@ -116,22 +116,6 @@ impl Job {
 impl BatchStore for Job {
     fn get(&self, number: usize) -> io::Result<Batch> {
         Ok(self.batches[number].clone())
-    }
-
-    fn begin_scan(&self, _: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {
-        Box::new(OwnShare)
-    }
-}
-
-struct OwnShare;
-
-impl WorkStealing for OwnShare {
-    fn claim(&self, _: usize) -> bool {
-        true
-    }
-
-    fn steal(&mut self) -> Result<Vec<usize>> {
-        Ok(Vec::new())
     }
 }
 

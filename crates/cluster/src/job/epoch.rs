@@ -10,7 +10,8 @@ use super::checkpoints::DiskCheckpoints;
 use super::context::{JobUpdates, Member, NodeContext, Phases};
 use super::ingest::{Ingest, Reads, StreamBindings};
 use super::publish::{OutFolder, Publisher, Recorder};
-use super::reads::{SavedReads, Stealing};
+use super::reads::SavedReads;
+use super::sharing::Partners;
 use crate::config::Location;
 use crate::control::progress::Reporter;
 use crate::protocol::view::View;
@@ -73,11 +74,13 @@ impl EpochContext {
         }
     }
 
+    /// From now on the team's members take over tasks from each other.
     pub(super) fn saved_reads<'a>(&'a self, reads: &'a Reads) -> SavedReads<'a> {
         let Self { node, member, replicator, .. } = self;
         let least_batches = node.config.spec.work_stealing_from;
-        let stealing = Stealing { team: &member.team, replicator, backlog: &node.backlog, least_batches };
-        SavedReads::new(reads, &node.store, stealing)
+        let partners = Partners::new(member.rank(), replicator.clone(), node.backlog.clone(), reads, least_batches);
+        member.team.set_broker(Arc::new(partners));
+        SavedReads::new(reads, &node.store)
     }
 
     /// The whole team must call this.

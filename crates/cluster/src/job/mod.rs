@@ -15,6 +15,7 @@ mod ingest;
 mod preflight;
 mod publish;
 mod reads;
+mod sharing;
 mod tables;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ pub(crate) use self::epoch::EpochContext;
 use self::evaluate::Evaluator;
 use self::ingest::{FileCache, StreamBindings};
 use self::publish::{Confirmed, OutFolder, PUBLISHING_STAGE, Publisher};
+pub(crate) use self::sharing::LatestBacklog;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::{Outcome, Stop};
 use crate::protocol::messages::{Phase, State};

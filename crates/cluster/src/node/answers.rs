@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::Node;
 use crate::control::coordinator::Event;
-use crate::protocol::{Durability, Purpose, Request, Response, ScanId};
+use crate::protocol::{Durability, Purpose, Request, Response};
 use crate::rpc::{self, CALL_LIMIT, Caller};
 use crate::source::{BatchId, BatchVersion, Source, SourceId};
 use crate::store::Store;
@@ -118,7 +118,10 @@ impl Node {
                 let limit = context.job_update.borrow().view.disk_timeout();
                 context.incoming_copies.take(&context.scheduler, limit, (key, version), (part, body)).await
             }
-            Request::Steal { scan, batch, rank } => self.give_away(scan, batch, rank).await,
+            Request::Steal { id, plea } => {
+                let limit = context.job_update.borrow().view.link_timeout;
+                context.backlog.answer(&context.scheduler, &context.traffic, limit, (id, plea)).await
+            }
             Request::Directory | Request::Lookup { .. } if !context.config.spec.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
             }
@@ -143,17 +146,6 @@ impl Node {
             Some(Response::Done) => directory,
             Some(later @ Response::Later(_)) => later,
             _ => Response::Later(format!("node {} is out of touch with the leader", self.context.config.node)),
-        }
-    }
-
-    /// A node that is late for the pass needs help the most, so it begins the pass before it answers.
-    async fn give_away(&self, scan: ScanId, batch: usize, rank: usize) -> Response {
-        let (mut backlogs, limit) =
-            (self.context.backlog.subscribe(), self.context.job_update.borrow().view.link_timeout);
-        let begun = backlogs.wait_for(|backlog| backlog.as_ref().is_some_and(|backlog| backlog.id >= scan));
-        match timeout(limit, async { begun.await.ok()?.clone() }).await {
-            Ok(Some(backlog)) if backlog.grant(scan, batch, rank) => Response::Done,
-            _ => Response::Refused("the batch is taken".to_owned()),
         }
     }
 

@@ -103,7 +103,7 @@ impl Node {
             has_compared_assemblies: Default::default(),
             attempts: Default::default(),
             submit_handler: watch::Sender::new(None),
-            backlog: watch::Sender::new(None),
+            backlog: Default::default(),
             incoming_copies: Default::default(),
             query_index: Mutex::default(),
             publication: Mutex::default(),

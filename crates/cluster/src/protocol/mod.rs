@@ -28,9 +28,6 @@ use crate::binding::{Binding, StreamRecords};
 use crate::config::Location;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
 
-/// Names one pass over the reads: the epoch, and the number of passes that its team made before.
-pub(crate) type ScanId = (u64, u64);
-
 /// Which of `size` members takes a batch from clients, or reconciles its replicas.
 pub(crate) fn primary(id: BatchId, size: usize) -> usize {
     (hash_of(&id.source).wrapping_add(id.ordinal) % size as u64) as usize
@@ -58,6 +55,15 @@ pub(crate) enum Purpose {
 pub(crate) enum Durability {
     Write,
     Sync,
+}
+
+/// Tells a request for tasks from all others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PleaId {
+    pub epoch: u64,
+    /// The caller, and the number of the request among its own in that epoch, from 1.
+    pub rank: usize,
+    pub serial: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,8 +107,8 @@ pub(crate) enum Request {
     PrepareClose { epoch: u64, source: SourceId, digests: BatchDigests },
     /// To a member of that epoch: store the second replica of a batch.
     Replicate { epoch: u64, version: BatchVersion, batch: Bytes, durability: Durability },
-    /// To a batch's scanner: leave it to the member of this rank.
-    Steal { scan: ScanId, batch: usize, rank: usize },
+    /// To a fellow member: grant the caller some of its tasks.
+    Steal { id: PleaId, plea: thresh_exchange::Plea },
     /// To any node: who owns which k-mers.
     Directory,
     /// To an owner: the counts of k-mers, each with its place under that plan.
@@ -199,4 +205,6 @@ pub(crate) enum Response {
     /// The answer to [`SpareRequest::Files`], with where the node runs.
     FilesAt(Location, Vec<SourceId>),
     Incarnation(u64),
+    /// The answer to [`Request::Steal`].
+    Tasks(Vec<thresh_exchange::Task>),
 }

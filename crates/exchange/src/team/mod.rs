@@ -4,6 +4,7 @@
 mod behind;
 mod collectives;
 mod conversation;
+mod sharing;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -21,6 +22,8 @@ use tokio::time::Instant;
 
 use self::behind::Behind;
 pub use self::collectives::{Post, Volume};
+use self::sharing::Sharing;
+pub use self::sharing::{Answer, Broker, SharedTasks, TaskKind};
 use crate::frame::Kind;
 use crate::link::Link;
 use crate::outgoing::Outgoing;
@@ -42,6 +45,7 @@ pub struct Team {
     runtime: Handle,
     steps: Steps,
     behind: Mutex<Vec<Behind>>,
+    sharing: Sharing,
     _tasks: JoinSet<()>,
 }
 
@@ -90,6 +94,7 @@ impl Team {
             runtime: Handle::current(),
             steps: Steps::default(),
             behind: Mutex::default(),
+            sharing: Sharing::default(),
             _tasks: tasks,
         }
     }

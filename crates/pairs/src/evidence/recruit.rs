@@ -1,6 +1,6 @@
 //! Sends each end of an anchor the reads that it recruits.
 //!
-//! This is a second pass over each node's own batches. The inserts have been measured by then, so it sends only the
+//! This is a second pass over the batches, in which one that moves to a faster node takes its placements along. The inserts have been measured by then, so it sends only the
 //! reads that can reach beyond an end. An undisturbed job does it once, for all ends. A team that goes on from the work of
 //! an earlier one has few ends left to extend, and does it before each pass for those alone.
 
@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use thresh_dna::prefetch;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Result, Task, Team};
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::{Recruit, Signature};
@@ -18,7 +18,7 @@ use super::read::{Header, Read};
 use super::wanted::WantedEnds;
 use crate::bits::BitReader;
 use crate::packed::{Streams, all_to_all_packed};
-use crate::placing::{BLOCK_PAIRS, Batches, PlacedBatch, PlacedBlock, PlacedReads, Strands, UsableReads};
+use crate::placing::{BLOCK_PAIRS, Batches, PlacedBlock, PlacedReads, Strands, UsableReads};
 use crate::setting::Setting;
 use crate::totals::Totals;
 
@@ -152,8 +152,9 @@ impl Recruits {
         wanted: &WantedEnds,
     ) -> Result<Self> {
         setting.totals.recruiting_batches.went_in(placed.batches.len());
-        let send = |&(number, ref placed): &(usize, Arc<PlacedBatch>), streams: &mut Streams| {
-            let batch = (batches.get)(number)?;
+        let scan = placed.scan(team, batches);
+        let send = |task: Task, streams: &mut Streams| {
+            let (batch, placed) = ((batches.get)(task.number)?, placed.of_task(team, task)?);
             let reads = &UsableReads::of(&batch);
             let mut sent = Sender::new(setting, wanted, reads, streams);
             if reads.count() > 0 {
@@ -171,8 +172,8 @@ impl Recruits {
             sorted: (0..ids.local_buckets()).map(|_| OnceLock::new()).collect(),
             buckets: all_to_all_packed(
                 team,
-                placed.batches.iter().collect(),
-                send,
+                vec![(); scan.threads()],
+                |(), streams| scan.work_off(|task| send(task, streams)),
                 setting.graph.ids().local_buckets(),
                 #[inline(always)]
                 move |bits: &mut BitReader, stage: &mut Stage| {

@@ -1,9 +1,10 @@
-//! Looks up the pairs of this node's batches, and keeps their positions.
+//! Looks up the pairs of this node's batches, and keeps their positions. A batch that is taken over from a slower node in the first round
+//! stays with its taker.
 //!
 //! The first k-mer of every read is looked up in one round. A second round looks up the last k-mer of the reads for
 //! which it may give another position, which are about half of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hint::select_unpredictable;
 use std::io;
 use std::ops::Range;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use bytemuck::{cast, cast_slice};
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Inputs, Result, SharedTasks, Task, TaskKind, Team};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::Batch;
 use thresh_rules::library::ReadLengths;
@@ -57,11 +58,18 @@ pub struct Batches<'a> {
     pub mate_libraries: &'a [LaneShare],
     /// Gives the number of the lane that has the batch with some number.
     pub lane_of: &'a (dyn Fn(usize) -> usize + Sync),
-    /// Reads a batch of the share, given its number.
+    /// Whether a node may take over batches from others. It is false if only the node that has one in its share can read it.
+    pub may_move: bool,
+    /// Reads a batch, given its number.
     pub get: &'a (dyn Fn(usize) -> io::Result<Batch> + Sync),
 }
 
 impl Batches<'_> {
+    /// Begins a pass over the batches that the nodes name as their `own`.
+    pub(crate) fn scan<'a>(&self, team: &'a Team, own: Vec<usize>, inputs: Option<Inputs>) -> SharedTasks<'a> {
+        if self.may_move { team.share(TaskKind::OfBatch, own, inputs) } else { team.keep(own) }
+    }
+
     /// About how many pairs there are in so many batches.
     pub(crate) fn pairs_in(&self, batches: usize) -> usize {
         (self.all_pairs / self.all_batches.max(1) as u64 + 1) as usize * batches
@@ -70,7 +78,7 @@ impl Batches<'_> {
 
 /// Where the pairs of this node's batches lie in the anchors.
 pub(crate) struct PlacedReads {
-    /// One for each batch of the share, with its number.
+    /// Each batch is on one node, with its number. They are in ascending order.
     pub batches: Vec<(usize, Arc<PlacedBatch>)>,
 }
 
@@ -81,6 +89,8 @@ pub(crate) struct PlacedBatch {
     /// The words of their positions, in the same order.
     positions: SpillCell<Vec<u64>>,
     pairs: usize,
+    /// The number of the positions.
+    found: usize,
     /// The inserts of its pairs that lie within one anchor, as an encoded [`InsertSample`]. That is as large for a small
     /// batch as for any other.
     inserts: SpillCell<Vec<u8>>,
@@ -100,24 +110,13 @@ impl PlacementMemo {
 
     /// Encodes what it has of such a batch.
     pub fn record(&self, number: usize) -> Result<Vec<Word>> {
-        let (batch, mut out) = (self.0.lock()[&number].clone(), Vec::new());
-        cast_slice::<_, Word>(&batch.starts.read()?).write(&mut out);
-        cast_slice::<_, Word>(&batch.positions.read()?).write(&mut out);
-        (Compact(batch.inserts.read()?.to_vec()), &batch.short_mates.read()?[..]).write(&mut out);
-        Ok(out)
+        let batch = self.0.lock()[&number].clone();
+        Ok(batch.record()?)
     }
 
     /// Takes in a [record](Self::record) of any node.
-    pub fn take(&self, team: &Team, number: usize, mut record: &[Word]) -> Result<()> {
-        let (starts, positions, Compact(inserts), short_mates): (&[Word], &[Word], _, &[Word]) =
-            Record::take(&mut record);
-        let batch = PlacedBatch {
-            pairs: starts.len(),
-            starts: keep(team, starts.iter().flat_map(|&pair| cast::<_, [Starts; 2]>(pair)).collect())?,
-            positions: keep(team, positions.iter().copied().map(cast).collect())?,
-            inserts: SpillCell::new(inserts, team.pool())?,
-            short_mates: RecordList::new(short_mates.to_vec(), team.pool())?,
-        };
+    pub fn take(&self, team: &Team, number: usize, record: &[Word]) -> Result<()> {
+        let batch = PlacedBatch::of_record(team, record)?;
         self.0.lock().insert(number, Arc::new(batch));
         Ok(())
     }
@@ -249,40 +248,66 @@ impl PlacedReads {
         memo: &PlacementMemo,
         portions: usize,
     ) -> Result<Self> {
+        let (mut own, mut new): (BTreeSet<usize>, Vec<usize>) = (BTreeSet::new(), batches.numbers.to_vec());
+        own.extend(new.extract_if(.., |number| memo.has(*number)));
         for left in (1..=portions).rev() {
-            let new = Vec::from_iter(batches.numbers.iter().copied().filter(|&number| !memo.has(number)));
-            if !Self::look_up::<W>(team, index, batches, &new[..new.len().div_ceil(left)], memo)? {
-                break;
-            }
+            let portion = Vec::from_iter(new.drain(..new.len().div_ceil(left)));
+            let Some(placed) = Self::look_up::<W>(team, index, batches, portion, memo)? else { break };
+            own.extend(placed);
         }
-        let placed = Vec::from_iter(batches.numbers.iter().map(|&number| (number, memo.0.lock()[&number].clone())));
+        let placed = Vec::from_iter(own.into_iter().map(|number| (number, memo.0.lock()[&number].clone())));
         index.totals.pairs.went_in(if team.rank() == 0 { batches.all_pairs as usize } else { 0 });
         index.totals.pairs.came_out(placed.iter().map(|(_, batch)| batch.pairs).sum());
         Ok(Self { batches: placed })
     }
 
-    /// Adds some `new` batches to the memo. Gives whether any node had any.
+    /// Begins a pass over all batches, in which a node that takes one over is sent its placements.
+    pub fn scan<'a>(&self, team: &'a Team, batches: &Batches) -> SharedTasks<'a> {
+        let bytes = |batch: &PlacedBatch| (batch.pairs + batch.found) * size_of::<Word>();
+        let (own, bytes) = self.batches.iter().map(|(number, batch)| (*number, bytes(batch))).unzip();
+        let all = BTreeMap::from_iter(self.batches.iter().cloned());
+        batches.scan(team, own, Some(Inputs::new(bytes, move |number| Ok(all[&number].record()?.into_flattened()))))
+    }
+
+    /// The placements of a batch in such a pass.
+    pub fn of_task(&self, team: &Team, task: Task) -> Result<Arc<PlacedBatch>> {
+        Ok(match task.input {
+            Some(record) => Arc::new(PlacedBatch::of_record(team, record.as_chunks().0)?),
+            None => self.batches[self.batches.partition_point(|it| it.0 < task.number)].1.clone(),
+        })
+    }
+
+    /// Places the batches that are `new` to the nodes. Unless no node had any, it gives those that this one has added to its memo.
     fn look_up<const W: usize>(
         team: &Team,
         index: &LazyIndex,
         batches: &Batches,
-        new: &[usize],
+        new: Vec<usize>,
         PlacementMemo(memo): &PlacementMemo,
-    ) -> Result<bool> {
+    ) -> Result<Option<Vec<usize>>> {
         let (reads, wanted) =
             (2 * batches.pairs_in(new.len()), QUESTIONS_PER_TASK.max(QUESTIONS_PER_RUN * team.size()));
         let per_task = wanted.div_ceil(2 * batches.pairs_in(1)).min(new.len() / (TASKS_PER_THREAD * team.threads()));
+        let per_task = per_task.max(1);
 
-        let tasks = Vec::from_iter(new.chunks(per_task.max(1)));
+        // There are tasks enough for all batches that this node could take over. The last ones get none.
+        let tasks = vec![(); team.most_batches(new.len()).div_ceil(per_task)];
         let demand = Demand::of_team(team, tasks.len(), reads)?;
-        if demand.most_tasks == 0 {
-            return Ok(false);
+        if demand.questions == 0 {
+            return Ok(None);
         }
         let (rules, index) = (index.rules, index.get::<W>(team)?);
-        let (tasks, replies) = index.look_up(team, tasks, demand, |numbers, questions| {
-            let ask = |&number| ask_first::<W>(team, rules.k, number, &(batches.get)(number)?, questions);
-            numbers.iter().map(ask).collect::<Result<Vec<_>>>()
+        let scan = batches.scan(team, new, None);
+        let (tasks, replies) = index.look_up(team, tasks, demand, |(), questions| {
+            let mut pending = Vec::new();
+            while pending.len() < per_task
+                && let Some(Task { number, .. }) = scan.next()?
+            {
+                pending.push(ask_first::<W>(team, rules.k, number, &(batches.get)(number)?, questions)?);
+            }
+            Ok(pending)
         })?;
+        let numbers = tasks.iter().flatten().map(|batch| batch.number).collect();
         let (tasks, demand) =
             (tasks.into_iter().enumerate().collect(), Demand { questions: demand.questions / 2, ..demand });
         let (tasks, replies) = index.look_up(team, tasks, demand, |(task, pending), questions| {
@@ -297,7 +322,7 @@ impl PlacedReads {
             }
             Ok(())
         })?;
-        Ok(true)
+        Ok(Some(numbers))
     }
 }
 
@@ -398,7 +423,28 @@ impl PlacedBatch {
         let positions = keep(team, positions[..found].to_vec())?;
         let inserts = SpillCell::new(postcard::to_stdvec(&inserts).expect("any sample can be encoded"), team.pool())?;
         let short_mates = RecordList::new(short_mates, team.pool())?;
-        Ok(Self { pairs: starts.len() / 2, starts: keep(team, starts)?, positions, inserts, short_mates })
+        Ok(Self { pairs: starts.len() / 2, found, starts: keep(team, starts)?, positions, inserts, short_mates })
+    }
+
+    fn record(&self) -> io::Result<Vec<Word>> {
+        let mut out = Vec::new();
+        cast_slice::<_, Word>(&self.starts.read()?).write(&mut out);
+        cast_slice::<_, Word>(&self.positions.read()?).write(&mut out);
+        (Compact(self.inserts.read()?.to_vec()), &self.short_mates.read()?[..]).write(&mut out);
+        Ok(out)
+    }
+
+    fn of_record(team: &Team, mut record: &[Word]) -> Result<Self> {
+        let (starts, positions, Compact(inserts), short_mates): (&[Word], &[Word], _, &[Word]) =
+            Record::take(&mut record);
+        Ok(Self {
+            pairs: starts.len(),
+            found: positions.len(),
+            starts: keep(team, starts.iter().flat_map(|&pair| cast::<_, [Starts; 2]>(pair)).collect())?,
+            positions: keep(team, positions.iter().copied().map(cast).collect())?,
+            inserts: SpillCell::new(inserts, team.pool())?,
+            short_mates: RecordList::new(short_mates.to_vec(), team.pool())?,
+        })
     }
 
     /// What the placements of its pairs show.

@@ -75,6 +75,7 @@ pub fn join_with_memos(
                 looks_ligated: false,
                 mate_libraries: &[],
                 lane_of: &|_| 0,
+                may_move: true,
                 get: &get,
             };
             let finish = |contigs, alternates| thresh_graph::Sequences::of_lists(team, &graph, contigs, alternates);

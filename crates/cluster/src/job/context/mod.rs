@@ -1,6 +1,5 @@
 //! What the steps of the job's program work with. Each step is given only those of these that it needs.
 
-mod backlog;
 mod job_updates;
 mod member;
 mod node;
@@ -9,7 +8,6 @@ mod publication;
 mod query_index;
 mod run_stats;
 
-pub(crate) use self::backlog::Backlog;
 pub(crate) use self::job_updates::JobUpdates;
 pub(crate) use self::member::Member;
 pub(crate) use self::node::NodeContext;

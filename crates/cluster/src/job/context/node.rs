@@ -10,13 +10,12 @@ use thresh_pool::Pool;
 use thresh_reads::Stamper;
 use tokio::sync::watch;
 
-use super::backlog::Backlog;
 use super::publication::{OutState, Publication};
 use super::query_index::QueryIndex;
 use super::run_stats::RunStats;
 use crate::config::Config;
 use crate::control::manifest::ManifestFile;
-use crate::job::IncomingCopies;
+use crate::job::{IncomingCopies, LatestBacklog};
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::Response;
 use crate::protocol::messages::JobUpdate;
@@ -49,8 +48,8 @@ pub(crate) struct NodeContext {
     pub attempts: AtomicU64,
     /// Takes batches from clients, once the present team is ready for them.
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
-    /// The batches that this node is to read in the present pass, which others may ask to take over.
-    pub backlog: watch::Sender<Option<Arc<Backlog>>>,
+    /// The tasks that this node has left in the present pass, which others may ask to take over.
+    pub backlog: Arc<LatestBacklog>,
     pub incoming_copies: Arc<IncomingCopies>,
     /// Answers lookups, once counting is over.
     pub query_index: Mutex<Option<Arc<QueryIndex>>>,

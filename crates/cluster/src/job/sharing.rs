@@ -1,0 +1,128 @@
+//! Carries the requests by which nodes take over tasks from slower ones, in a [shared pass](thresh_exchange::Team::share).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_exchange::{Answer, Backlog, Broker, Interrupted, Plea, Scheduler, Task, TaskKind};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::ingest::Reads;
+use crate::protocol::{PleaId, Request, Response};
+use crate::store::replicator::{Replicator, Traffic};
+
+/// Portable tasks move between the ranks that are so far apart. Their sums reach far, so work spreads in few moves.
+const DISTANCES: [usize; 2] = [1, 3];
+
+/// The backlog of a node's latest pass, with its epoch.
+#[derive(Default)]
+pub(crate) struct LatestBacklog {
+    backlog: watch::Sender<Option<(u64, Arc<Backlog>)>>,
+    /// The epoch and the serial number of the latest request from each rank.
+    requests: Mutex<BTreeMap<usize, (u64, u64)>>,
+}
+
+impl LatestBacklog {
+    /// Answers a [`Request::Steal`]. The caller may be ahead of this node, and is then refused after the `limit`.
+    pub async fn answer(
+        &self,
+        scheduler: &Arc<dyn Scheduler>,
+        traffic: &Traffic,
+        limit: Duration,
+        (PleaId { epoch, rank, serial }, plea): (PleaId, Plea),
+    ) -> Response {
+        // The caller takes only one answer to a request that has come twice. If that is this one, the epoch ends.
+        match self.requests.lock().entry(rank).or_default() {
+            latest if *latest < (epoch, serial) => *latest = (epoch, serial),
+            _ => return Response::Refused("the request has come twice".to_owned()),
+        }
+        let mut latest = self.backlog.subscribe();
+        let begun = latest.wait_for(|it| it.as_ref().is_some_and(|it| (it.0, it.1.pass) >= (epoch, plea.pass)));
+        let backlog = timeout(limit, async { begun.await.ok()?.clone() }).await.ok().flatten();
+        let grant = backlog.filter(|it| it.0 == epoch).map(|it| it.1.answer(&plea)).unwrap_or_default();
+        let tasks =
+            if grant.has_inputs() { scheduler.offload(|| grant.into_tasks()).await } else { grant.into_tasks() };
+        let tasks = tasks.inspect(|tasks| traffic.count_copied(bytes_of(tasks)));
+        tasks.map_or_else(|error| Response::Later(error.to_string()), Response::Tasks)
+    }
+}
+
+fn bytes_of(tasks: &[Task]) -> usize {
+    tasks.iter().flat_map(|it| &it.input).map(|it| it.len()).sum()
+}
+
+/// One node's way to its partners in one epoch.
+pub(super) struct Partners {
+    rank: usize,
+    requests: AtomicU64,
+    replicator: Arc<Replicator>,
+    latest: Arc<LatestBacklog>,
+    /// The ranks that scan batches which this node holds too, and those with which it shares portable tasks.
+    scanners: Vec<usize>,
+    neighbours: Vec<usize>,
+    batches: Arc<[usize]>,
+}
+
+impl Partners {
+    /// A node has none in a job with fewer than `least_batches` for each member.
+    pub fn new(
+        rank: usize,
+        replicator: Arc<Replicator>,
+        latest: Arc<LatestBacklog>,
+        reads: &Reads,
+        least_batches: usize,
+    ) -> Self {
+        let size = replicator.members.len();
+        let others = |ranks: BTreeSet<usize>| {
+            Vec::from_iter(ranks.into_iter().filter(|&it| it != rank && reads.batches >= least_batches * size))
+        };
+        let around = DISTANCES.iter().flat_map(|distance| [rank + distance, rank + size - distance % size]);
+        let held = reads.to_scan.iter().chain(reads.to_assist.iter().map(|(batch, _)| batch));
+        Self {
+            scanners: others(reads.to_assist.iter().map(|&(_, scanner)| scanner).collect()),
+            neighbours: others(around.map(|it| it % size).collect()),
+            batches: BTreeSet::from_iter(held.map(|batch| batch.number)).into_iter().collect(),
+            rank,
+            requests: AtomicU64::new(1),
+            replicator,
+            latest,
+        }
+    }
+}
+
+impl Broker for Partners {
+    fn publish(&self, backlog: Arc<Backlog>) {
+        self.latest.backlog.send_replace(Some((self.replicator.epoch, backlog)));
+    }
+
+    fn partners(&self, kind: TaskKind) -> Vec<usize> {
+        match kind {
+            TaskKind::OfBatch => self.scanners.clone(),
+            TaskKind::Portable => self.neighbours.clone(),
+        }
+    }
+
+    fn batches(&self) -> Arc<[usize]> {
+        self.batches.clone()
+    }
+
+    fn ask(&self, peer: usize, plea: Plea) -> Answer {
+        let replicator = self.replicator.clone();
+        let id = PleaId { epoch: replicator.epoch, rank: self.rank, serial: self.requests.fetch_add(1, Relaxed) };
+        Box::pin(async move {
+            let request = Request::Steal { id, plea };
+            match replicator.call(replicator.members[peer], &request).await {
+                Ok(Response::Tasks(tasks)) => {
+                    replicator.traffic.received.fetch_add(bytes_of(&tasks) as u64, Relaxed);
+                    Ok(tasks)
+                }
+                other => {
+                    Err(Interrupted::Link { peer, cause: format!("it gave no answer about its tasks: {other:?}") })
+                }
+            }
+        })
+    }
+}

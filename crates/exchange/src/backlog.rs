@@ -1,0 +1,199 @@
+//! The tasks that one node has left in a [shared pass](crate::Team::share), and which of them it grants to a partner.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::{Interrupted, Interrupter};
+
+/// A grant has at most so many tasks for each thread of its receiver, which may turn slow and cannot pass them on.
+const MOST_TASKS_PER_THREAD: usize = 8;
+
+/// A task of a shared pass.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    /// The number that its owner has given it.
+    pub number: usize,
+    /// If it has been taken over from a partner: its [input](Inputs), which is empty if the pass has none.
+    pub input: Option<Bytes>,
+}
+
+/// Encodes the input of the task with some number. It may block.
+type Pack = dyn Fn(usize) -> io::Result<Vec<u8>> + Send + Sync;
+
+/// What a partner must be sent, to do one of this node's tasks.
+pub struct Inputs {
+    /// About the size of the input of each task, in their order.
+    bytes: Vec<usize>,
+    pack: Arc<Pack>,
+}
+
+impl Inputs {
+    /// Takes about the size of each task's input, in their order, and a function that encodes the input of the task with some number.
+    /// That is called on threads apart from the program's, and possibly after the pass has been interrupted.
+    pub fn new(bytes: Vec<usize>, pack: impl Fn(usize) -> io::Result<Vec<u8>> + Send + Sync + 'static) -> Self {
+        Self { bytes, pack: Arc::new(pack) }
+    }
+
+    /// The mean size. An input of over twice that size may not be able to move.
+    pub(crate) fn usual_bytes(&self) -> usize {
+        self.bytes.iter().sum::<usize>() / self.bytes.len().max(1)
+    }
+
+    /// The same, but this node's team is interrupted if one cannot be read.
+    pub(crate) fn interrupting(self, team: Interrupter) -> Self {
+        let (pack, stop) = (self.pack, move |error: &io::Error| team.interrupt(Interrupted::Local(error.to_string())));
+        Self { pack: Arc::new(move |number| pack(number).inspect_err(&stop)), ..self }
+    }
+
+    /// The same, with sizes that no partner has room for.
+    pub(crate) fn too_large(self) -> Self {
+        Self { bytes: vec![usize::MAX; self.bytes.len()], ..self }
+    }
+}
+
+/// A node's request for tasks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plea {
+    /// The number of the pass among those of the team.
+    pub pass: u64,
+    /// The tasks that the node has yet to begin, and its threads.
+    pub(crate) left: usize,
+    pub(crate) threads: usize,
+    /// Its room for inputs.
+    pub(crate) bytes: usize,
+    /// The only tasks that it can do, ascending.
+    pub(crate) batches: Option<Arc<[usize]>>,
+}
+
+/// The tasks of one node in one pass that nobody has begun.
+pub struct Backlog {
+    /// The number of the pass among those of the team.
+    pub pass: u64,
+    threads: usize,
+    state: watch::Sender<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each task's number, and the size of its input.
+    tasks: VecDeque<(usize, usize)>,
+    pack: Option<Arc<Pack>>,
+}
+
+/// Tasks that have left a backlog, and must reach the partner that has asked.
+#[derive(Default)]
+pub struct Grant {
+    numbers: Vec<usize>,
+    pack: Option<Arc<Pack>>,
+}
+
+impl Grant {
+    /// Whether [`Self::into_tasks`] may block.
+    pub fn has_inputs(&self) -> bool {
+        self.pack.is_some() && !self.numbers.is_empty()
+    }
+
+    /// Adds the inputs.
+    pub fn into_tasks(self) -> io::Result<Vec<Task>> {
+        let input = |number| self.pack.as_ref().map_or(Ok(Vec::new()), |pack| pack(number));
+        self.numbers.iter().map(|&number| Ok(Task { number, input: Some(input(number)?.into()) })).collect()
+    }
+}
+
+impl Backlog {
+    pub(crate) fn new(pass: u64, threads: usize, numbers: Vec<usize>, inputs: Option<Inputs>) -> Self {
+        let (bytes, pack) = inputs.map_or((vec![0; numbers.len()], None), |it| (it.bytes, Some(it.pack)));
+        assert_eq!(bytes.len(), numbers.len(), "each task has an input");
+        Self {
+            pass,
+            threads,
+            state: watch::Sender::new(State { tasks: numbers.into_iter().zip(bytes).collect(), pack }),
+        }
+    }
+
+    /// Takes out the tasks that a partner is to do. A request of another pass gets none.
+    pub fn answer(&self, plea: &Plea) -> Grant {
+        let mut grant = Grant::default();
+        self.state.send_if_modified(|State { tasks, pack }| {
+            let most = if plea.pass == self.pass { self.surplus(tasks.len(), pack.is_some(), plea) } else { 0 };
+            let (mut room, mut at) = (plea.bytes, tasks.len());
+            while grant.numbers.len() < most && at > 0 {
+                at -= 1;
+                let (number, bytes) = tasks[at];
+                if bytes <= room && plea.batches.as_ref().is_none_or(|held| held.binary_search(&number).is_ok()) {
+                    room -= bytes;
+                    grant.numbers.extend(tasks.remove(at).map(|it| it.0));
+                }
+            }
+            grant.pack = pack.clone();
+            !grant.numbers.is_empty()
+        });
+        grant
+    }
+
+    /// How many of the tasks that are `left` should go to a partner. That is two thirds of what would leave all threads of the two with as
+    /// many, since other partners ask too. Sending inputs costs this node time, so it does that only if it is well behind.
+    fn surplus(&self, left: usize, has_inputs: bool, plea: &Plea) -> usize {
+        let theirs = if has_inputs { plea.left * 5 / 4 + plea.threads / 2 } else { plea.left };
+        let lead = (left * plea.threads).saturating_sub(theirs * self.threads);
+        let (twice, divisor) = (2 * lead, 3 * (self.threads + plea.threads));
+        if plea.left == 0 { twice.div_ceil(divisor) } else { twice / divisor }.min(MOST_TASKS_PER_THREAD * plea.threads)
+    }
+
+    /// Takes out the next task for this node itself.
+    pub(crate) fn take(&self) -> Option<Task> {
+        let mut first = None;
+        self.state.send_modify(|state| first = state.tasks.pop_front());
+        first.map(|(number, _)| Task { number, input: None })
+    }
+
+    pub(crate) fn left(&self) -> usize {
+        self.state.borrow().tasks.len()
+    }
+
+    /// Resolves once at most so many tasks are left.
+    pub(crate) async fn shrunk_to(&self, most: usize) {
+        drop(self.state.subscribe().wait_for(|state| state.tasks.len() <= most).await);
+    }
+
+    /// Grants nothing more, and lets go of the inputs.
+    pub(crate) fn close(&self) {
+        self.state.send_replace(State::default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn plea(left: usize, threads: usize) -> Plea {
+        Plea { pass: 0, left, threads, bytes: 10, batches: None }
+    }
+
+    #[test]
+    fn a_partner_gets_a_third_of_the_lead_from_the_back_and_an_idle_one_the_last_task() {
+        let backlog = Backlog::new(0, 1, Vec::from_iter(0..12), None);
+        let even = Plea { batches: Some([0, 2, 4, 6, 8, 10].into()), ..plea(3, 1) };
+        let pleas = [Plea { pass: 1, ..plea(0, 1) }, plea(10, 1), even, plea(0, 4), plea(0, 1), plea(0, 1), plea(0, 1)];
+        let granted: [&[usize]; _] = [&[], &[], &[10, 8, 6], &[11, 9, 7, 5, 4], &[3, 2], &[1], &[0]];
+        assert_eq!(pleas.map(|plea| backlog.answer(&plea).numbers), granted);
+        assert!(backlog.take().is_none());
+    }
+
+    #[test]
+    fn inputs_fit_in_the_room_of_the_partner() {
+        let inputs = Inputs::new([[6; 10].as_slice(), &[11, 3]].concat(), |number| Ok(vec![number as u8]));
+        let backlog = Backlog::new(0, 1, Vec::from_iter(0..12), Some(inputs));
+        assert!(backlog.answer(&plea(8, 1)).numbers.is_empty());
+        let tasks = backlog.answer(&plea(0, 1)).into_tasks().unwrap();
+        assert_eq!(
+            Vec::from_iter(tasks.iter().map(|it| (it.number, it.input.as_ref().unwrap()[0]))),
+            [(11, 11), (9, 9)]
+        );
+    }
+}
