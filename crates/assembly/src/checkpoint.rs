@@ -79,16 +79,20 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub(crate) fn summary<T: DeserializeOwned>(&self) -> T {
+    /// Decodes the summary.
+    pub fn summary<T: DeserializeOwned>(&self) -> T {
         postcard::from_bytes(&self.summary).expect("the stage with this key encoded it")
     }
 }
 
 /// The place in which a stage saves its output.
 #[derive(Clone, Copy)]
-pub(crate) struct Slot<'a> {
+pub struct Slot<'a> {
+    /// Those of the team.
     pub checkpoints: &'a dyn Checkpoints,
+    /// It stands for all that the output depends on.
     pub key: u64,
+    /// Whether the output makes earlier ones needless.
     pub role: Role,
 }
 
@@ -120,7 +124,7 @@ impl Slot<'_> {
 }
 
 /// Saves an output that is small and the same on every node.
-pub(crate) fn save_value<T: Serialize>(value: T, slot: Slot) -> Result<T> {
+pub fn save_value<T: Serialize>(value: T, slot: Slot) -> Result<T> {
     slot.checkpoints.save_summary(slot.key, slot.role, encode(&value))?;
     Ok(value)
 }

@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use thresh_exchange::{Inputs, Interrupted, Result, Task, TaskKind, Team};
+use thresh_pairs::Total;
 use thresh_reads::Batch;
 use thresh_rules::Options;
 
@@ -83,6 +84,11 @@ impl Context<'_> {
         }
         let complaint = format!("{what} add up to {found:?} instead of {expected:?}, so nothing is published");
         Err(self.fail(format!("{complaint}; this is a bug or faulty memory: run again, and report it")))
+    }
+
+    /// Does that for each of several quantities.
+    pub fn verify_totals(&self, totals: &[Total]) -> Result<()> {
+        totals.iter().try_for_each(|total| self.verify(total.what, total.found, total.expected))
     }
 
     /// Calls `visit` with each batch for which `is_wanted` holds, and with its number. The whole team must call this,

@@ -54,6 +54,13 @@ pub struct Finished {
     pub(crate) measured: Option<MeasureMemo>,
 }
 
+impl Finished {
+    /// Takes sequences that have been verified.
+    pub fn new(sequences: Sequences, graph: UnitigGraph, scale: DepthScale, statistics: Statistics) -> Self {
+        Self { sequences, graph, scale, statistics, measured: None }
+    }
+}
+
 impl Assembly {
     /// Ends the job if the sequences that were made of the graph lack a kept k-mer, or sorting has lost or changed any.
     pub(crate) fn verify(&self, context: &Context, sequences: &Sequences) -> Result<()> {
@@ -68,7 +75,7 @@ impl Assembly {
     pub(crate) fn finish(self, context: &Context, sequences: Sequences) -> Result<Finished> {
         self.verify(context, &sequences)?;
         let scale = self.rules.depth_scale(context.reads.summary.bases);
-        Ok(Finished { sequences, graph: self.graph, scale, statistics: self.statistics, measured: None })
+        Ok(Finished::new(sequences, self.graph, scale, self.statistics))
     }
 }
 

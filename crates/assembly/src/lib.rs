@@ -16,9 +16,12 @@
 //! 1. Write a module with a function from the output of the stage before to your own. It must be a pure function of
 //!    that input, the reads and its options: the result may not depend on the number of nodes, on threads or on timing.
 //!    Begin it with [`Context::enter`], and read the reads with [`Context::scan_reads`], or those of one role with [`Context::reads_of`].
-//! 2. Add `.then(name, options, function)` to [`assemble`]. `options` are all the options that affect its output.
+//! 2. Add `.then(name, options, function)` to a chain. Any crate can add to that of [`stages`], or begin another that ends in
+//!    [`Finished`]. Stages that join contigs before they are sorted go into `drafts`.
+//!    `options` are all the options that affect its output.
 //!    Take them from a pattern that names every field of `Options`, so that a new option does not compile until it is dealt with.
-//! 3. Add `.checkpoint(save, load)` after it, if saving its output costs less than computing it again.
+//! 3. Add `.checkpoint(save, load)` after it, if saving its output costs less than computing it again, or `.supplement`
+//!    if later stages still need the checkpoint before it. [`SavedSequences`] saves contigs in that way.
 //! 4. If it changes the contigs, put its rules in the `rules` crate, and write a plain version of it for the `reference`
 //!    crate. The tests compare the two byte for byte.
 //!
@@ -32,6 +35,7 @@ mod checkpoint;
 mod context;
 mod contigs;
 mod count;
+mod drafts;
 mod libraries;
 mod long_reads;
 mod measure;
@@ -43,7 +47,9 @@ mod reads;
 mod roles;
 mod round;
 mod sample_memo;
+mod saved_sequences;
 mod saved_tasks;
+mod scaffolds;
 mod series;
 mod sketch;
 mod stage;
@@ -60,8 +66,7 @@ use thresh_rules::pairs::{PairRules, Unusable};
 use thresh_rules::warning::Code;
 
 use crate::carry::Carried;
-pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role};
-use crate::checkpoint::{Slot, save_value};
+pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role, Slot, save_value};
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
@@ -74,9 +79,11 @@ pub use crate::reads::{BatchStore, Lane, Reads};
 pub use crate::roles::{RoleReads, SplitReads};
 use crate::round::Use;
 pub use crate::sample_memo::SampleMemo;
+pub use crate::saved_sequences::SavedSequences;
+pub use crate::saved_tasks::SavedTasks;
 pub use crate::series::LocalSample;
 use crate::series::Sample;
-use crate::stage::{Stage, digest};
+pub use crate::stage::{Stage, digest};
 pub use crate::trim::{TailCache, TrimmedReads};
 
 /// Assembles the reads. Gives this node's share of the contigs, and of the graph that they were made from. The whole team
@@ -85,9 +92,21 @@ pub use crate::trim::{TailCache, TrimmedReads};
 /// Pairs join the unitigs of the graph into contigs, and order those into scaffolds. Without pairs, or if they turn out
 /// not to be of a short-insert library, the unitigs themselves are the contigs. Mate pairs order the contigs in either case.
 pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
-    let mut finished = run_stages(context, sampled, tables, memo)?;
-    finished.statistics.warnings.extend(unpaired::find_mates(context, &finished.graph)?);
-    Ok(finished)
+    stages(context, sampled, tables, memo).run()
+}
+
+/// The same as a chain that has not run yet, to which further stages can be added.
+pub fn stages<'a>(
+    context: &'a Context,
+    sampled: &'a SampleMemo,
+    tables: &'a Tables,
+    memo: &'a PairsMemo,
+) -> Stage<'a, Finished> {
+    Stage::of_chains(context, "short reads", || {
+        let mut finished = run_stages(context, sampled, tables, memo)?;
+        finished.statistics.warnings.extend(unpaired::find_mates(context, &finished.graph)?);
+        Ok(finished)
+    })
 }
 
 fn run_stages(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
@@ -108,15 +127,19 @@ fn run_stages(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &P
         }
     }
     context.progress.set_course(course(context, &series.without_pairs, false));
-    let mut assembly = build_graph(context, tables, &series.without_pairs, sample.as_ref(), Use::Contigs).run()?;
-    context.team.pool().trim_spills();
-    assembly.statistics.warnings.extend(warnings);
-    (assembly.statistics.sample, assembly.statistics.lookup_k) = (sample, lookup_k);
-    let sequences = match context.options.unitigs {
-        true => Sequences::plain_unitigs(&assembly.graph),
-        false => pairs::scaffold_unitigs(context, &mut assembly)?,
+    let finish = |mut assembly: Assembly, key| {
+        context.team.pool().trim_spills();
+        assembly.statistics.warnings.extend(warnings);
+        if !context.options.unitigs {
+            return drafts::without_pairs(context, assembly, key);
+        }
+        let sequences = Sequences::plain_unitigs(&assembly.graph);
+        assembly.finish(context, sequences)
     };
-    assembly.finish(context, sequences)
+    let graph = build_graph(context, tables, &series.without_pairs, sample.as_ref(), Use::Contigs);
+    let mut finished = graph.then_with_key("contigs", context.options, finish).run()?;
+    (finished.statistics.sample, finished.statistics.lookup_k) = (sample, lookup_k);
+    Ok(finished)
 }
 
 /// Runs the stages for pairs, unless an earlier team has found that those cannot be used. Their checkpoints would replace the ones

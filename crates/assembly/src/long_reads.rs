@@ -3,7 +3,7 @@
 //! [`thresh_rules::long_reads`] describes the steps, and [`thresh_long_reads`] carries them out.
 
 use thresh_exchange::Result;
-use thresh_graph::{Sequences, StoredContigs, UnitigGraph};
+use thresh_graph::UnitigGraph;
 use thresh_long_reads::{Collector, Joined};
 use thresh_reads::Batch;
 use thresh_report::{Library, LongReadUse, UsedFor};
@@ -15,6 +15,7 @@ use thresh_rules::warning::Code;
 
 use crate::context::Context;
 use crate::contigs::Statistics;
+use crate::drafts::{Draft, Spelt};
 use crate::progress::Phase;
 
 /// The long reads are placed, and the gaps that they span are filled.
@@ -30,22 +31,27 @@ pub(crate) fn per_mille(context: &Context) -> u64 {
     (1000 * bases).div_ceil(context.reads.summary.bases.max(1))
 }
 
-/// Joins the contigs in the lists of all nodes. The whole team must call this.
+/// Joins the contigs, if the job has long reads. The whole team must call this.
 pub(crate) fn join(
     context: &Context,
     graph: &UnitigGraph,
-    rules: &PairRules,
-    [contigs, alternates]: [Vec<StoredContigs>; 2],
-) -> Result<(Sequences, Outcome)> {
+    rules: &dyn Fn() -> Result<PairRules>,
+    draft: Draft<Spelt>,
+) -> Result<Draft<Spelt>> {
     let (team, reads) = (context.team, context.reads_of(GivenAs::LongReads));
+    if reads.is_empty() {
+        return Ok(draft);
+    }
+    let (Spelt { contigs, alternates, .. }, rules) = (draft.sequences, &rules()?);
     context.enter(rules.k, SPAN);
     let collect =
         |collector: &mut Collector, _, batch: &Batch| batch.packed_reads().try_for_each(|it| collector.add(team, it));
     let collectors = reads.scan(Collector::default, collect)?;
     let Joined { lists, survey, figures, totals } =
         thresh_long_reads::join(team, graph, rules, reads.source.options, contigs, collectors)?;
-    totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
-    Ok((Sequences::of_lists(team, graph, lists, alternates)?, Outcome(survey, figures)))
+    context.verify_totals(&totals)?;
+    let sequences = Spelt { contigs: lists, alternates, are_unitigs: false };
+    Ok(Draft { sequences, figures: draft.figures, long_reads: Some(Outcome(survey, figures)) })
 }
 
 impl Outcome {

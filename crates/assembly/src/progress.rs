@@ -64,6 +64,8 @@ impl Phase {
     pub const JOIN: Self = Self::named("join");
     /// Errors are removed from the graph, and gaps are bridged.
     pub const CLEAN: Self = Self::named("clean");
+    /// Contigs are spelt out and sorted, and ordered into scaffolds.
+    pub const SPELL: Self = Self::named("spell");
     /// The results are verified and written.
     pub const PUBLISH: Self = Self::named("publish");
 

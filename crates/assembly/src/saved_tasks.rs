@@ -22,7 +22,7 @@ use crate::stage::digest;
 const MOST_BUCKETS: usize = 64;
 
 /// The results that a team holds of one kind of task. The whole team must call each method that can fail.
-pub(crate) struct SavedTasks<'a> {
+pub struct SavedTasks<'a> {
     context: &'a Context<'a>,
     key: u64,
     /// Each supplement, with the task of each of its parts.
@@ -44,6 +44,7 @@ impl<'a> SavedTasks<'a> {
         Ok(saved)
     }
 
+    /// Whether the result of a task is saved.
     pub fn has(&self, task: usize) -> bool {
         self.places.contains_key(&task)
     }

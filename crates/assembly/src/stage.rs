@@ -14,28 +14,42 @@ use thresh_exchange::{Result, Team};
 use crate::checkpoint::{Checkpoint, Role, Slot};
 use crate::context::Context;
 
+/// No chain that [`Stage::of_chains`] runs is longer than this.
+const MOST_EARLIER_STAGES: u16 = 1000;
+
 /// A computation that gives a `T` on every node of the team.
-pub(crate) struct Stage<'a, T> {
+pub struct Stage<'a, T> {
     context: &'a Context<'a>,
     key: u64,
-    /// The number of stages before it.
-    number: u16,
+    /// The number of stages before it. A chain within a stage has no numbers.
+    number: Option<u16>,
     compute: Box<dyn FnOnce() -> Result<T> + 'a>,
 }
 
 impl<'a, T: 'a> Stage<'a, T> {
     /// Begins a chain with a constant.
     pub fn first(context: &'a Context<'a>, value: T) -> Self {
-        Self { context, key: context.reads.digest, number: 0, compute: Box::new(|| Ok(value)) }
+        Self { context, key: context.reads.digest, number: Some(0), compute: Box::new(|| Ok(value)) }
+    }
+
+    /// Begins a chain with the output of whichever other chains `run` chooses. They may depend on all options.
+    pub fn of_chains(context: &'a Context<'a>, name: &str, run: impl FnOnce() -> Result<T> + 'a) -> Self {
+        let key = digest(&(context.reads.digest, name, context.options));
+        Self { context, key, number: Some(MOST_EARLIER_STAGES), compute: Box::new(run) }
+    }
+
+    /// Begins a chain within the stage that has this key. Its stages can borrow the input of that one.
+    pub fn within(context: &'a Context<'a>, key: u64, value: T) -> Self {
+        Self { context, key, number: None, compute: Box::new(|| Ok(value)) }
     }
 
     /// Adds a stage that takes the output of this one. `options` must hold everything else that its output depends on,
     /// apart from the reads.
     pub fn then<U>(self, name: &str, options: impl Serialize, run: impl FnOnce(T) -> Result<U> + 'a) -> Stage<'a, U> {
-        let (context, key, number) = (self.context, self.next_key(name, &options), self.number + 1);
+        let (context, key, number) = (self.context, self.next_key(name, &options), self.number.map(|it| it + 1));
         let compute = move || {
             let input = self.run()?;
-            context.progress.begin_stage(number);
+            number.inspect(|&number| context.progress.begin_stage(number));
             run(input)
         };
         Stage { context, key, number, compute: Box::new(compute) }
@@ -73,6 +87,21 @@ impl<'a, T: 'a> Stage<'a, T> {
         Stage { context, key, number, compute: Box::new(compute) }
     }
 
+    /// Like [`Self::checkpoint`], for an output that is kept beside the latest checkpoint, if at all. Both functions are given the
+    /// key of this stage, from which they derive those of their supplements.
+    pub fn supplement(
+        self,
+        save: impl FnOnce(&T, u64) -> Result<()> + 'a,
+        restore: impl FnOnce(u64) -> Result<Option<T>> + 'a,
+    ) -> Self {
+        let (context, key, number) = (self.context, self.key, self.number);
+        let compute = move || match restore(key)? {
+            Some(output) => Ok(output),
+            None => self.run().and_then(|output| save(&output, key).map(|()| output)),
+        };
+        Self { context, key, number, compute: Box::new(compute) }
+    }
+
     /// Gives the output, after running whichever stages it still needs. The whole team must call this.
     pub fn run(self) -> Result<T> {
         (self.compute)()
@@ -80,6 +109,6 @@ impl<'a, T: 'a> Stage<'a, T> {
 }
 
 /// A hash of plain data that is the same on every node.
-pub(crate) fn digest(value: &impl Serialize) -> u64 {
+pub fn digest(value: &impl Serialize) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("plain data can be encoded"))
 }

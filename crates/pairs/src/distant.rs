@@ -15,7 +15,7 @@ use crate::placing::{Batches, ContigIndex};
 use crate::totals::Totals;
 
 /// The distant pairs of this node's batches.
-pub(crate) struct Distant {
+pub struct Distant {
     /// The counts of all nodes.
     pub counts: DistantPairs,
     /// For each batch by its number, the pairs that have any [`Signs`], ascending: the place of each, whether it is distant, and its junctions.
@@ -24,7 +24,7 @@ pub(crate) struct Distant {
 
 impl Distant {
     /// Gives `None` unless there are enough of them to make the contigs again.
-    pub fn find(team: &Team, rules: &PairRules, batches: &Batches, contigs: &Contigs) -> Result<Option<Self>> {
+    pub(crate) fn find(team: &Team, rules: &PairRules, batches: &Batches, contigs: &Contigs) -> Result<Option<Self>> {
         let index = ContigIndex::build(team, contigs, SeedRules::for_ordinary_pairs(rules), &Totals::default())?;
         let reads = 2 * batches.pairs_in(batches.numbers.len());
         let found = index.place(team, batches, batches.numbers, reads, |_, batch, placed| {
@@ -46,7 +46,7 @@ impl Distant {
     }
 
     /// Empties the reads of the pairs that are left out, in the batch with this number.
-    pub fn hide(&self, number: usize, batch: Batch) -> io::Result<Batch> {
+    pub(crate) fn hide(&self, number: usize, batch: Batch) -> io::Result<Batch> {
         let Some(places) = self.pairs.get(&number) else { return Ok(batch) };
         let (places, leaves_out) = (places.read()?, self.counts.leaves_out());
         let is_left_out = |[_, is_distant, junctions]: [u32; 3]| {

@@ -31,31 +31,31 @@ impl Conserved {
 
 /// What one node has counted, in all stages.
 #[derive(Default)]
-pub(crate) struct Totals {
+pub struct Totals {
     /// The k-mers that are sent to the index, and those that it has taken in.
-    pub indexed_kmers: Conserved,
+    pub(crate) indexed_kmers: Conserved,
     /// The pairs in the reads, and those whose positions are known.
-    pub pairs: Conserved,
+    pub(crate) pairs: Conserved,
     /// The same for the mate pairs.
-    pub mate_pairs: Conserved,
+    pub(crate) mate_pairs: Conserved,
     /// The batches that have been placed, and those that have been searched for recruits.
-    pub recruiting_batches: Conserved,
+    pub(crate) recruiting_batches: Conserved,
     /// The reads that are sent to an end, and those that the ends have been given.
-    pub recruited_reads: Conserved,
+    pub(crate) recruited_reads: Conserved,
     /// The bases of those reads.
-    pub recruited_bases: Conserved,
+    pub(crate) recruited_bases: Conserved,
     /// The ends that are read from saved passes, and those that have reached their owners.
-    pub restored_ends: Conserved,
+    pub(crate) restored_ends: Conserved,
     /// The connections that are sent to an end, and those that have been judged.
-    pub connections: Conserved,
+    pub(crate) connections: Conserved,
     /// The notices about anchors that are set aside, as they are sent and as they are taken in.
-    pub notices: Conserved,
+    pub(crate) notices: Conserved,
     /// The ends that are joined, and the joined ends that the spelling of a chain has passed through.
-    pub joined_ends: Conserved,
+    pub(crate) joined_ends: Conserved,
     /// The pairs that are sent to an anchor because they may span a gap, and those that have been looked at there.
-    pub spanning_pairs: Conserved,
+    pub(crate) spanning_pairs: Conserved,
     /// A checksum of the contigs, as they are sent to their scaffolds and as they are read back from those.
-    pub scaffolded_contigs: Conserved,
+    pub(crate) scaffolded_contigs: Conserved,
 }
 
 /// A quantity of all nodes together, which must have been conserved.

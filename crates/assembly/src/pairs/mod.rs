@@ -4,29 +4,30 @@
 
 mod saved;
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Ref, RefCell};
 
 use serde::Serialize;
-use thresh_dna::with_width;
 use thresh_exchange::Result;
-use thresh_graph::{Sequences, StoredContigs, UnitigGraph};
-use thresh_pairs::{Batches, Figures, Hooks, Joined, LaneShare, Memo, Step};
+use thresh_graph::Sequences;
+use thresh_pairs::{Batches, Figures, Input, Joiner, LaneShare, Memo, Step, Totals};
 use thresh_report::Pairing;
 use thresh_rules::library::{GivenAs, end_lengths};
-use thresh_rules::pairs::{PairRules, Unusable};
+use thresh_rules::pairs::distant::DistantPairs;
+use thresh_rules::pairs::{Inserts, PairRules, Unusable};
 use thresh_rules::warning::Code;
 use thresh_rules::{Haplotypes, Options};
 
-use self::saved::{PassCheckpoints, SavedSequences, TaskWaypoints};
+use self::saved::{PassCheckpoints, TaskWaypoints};
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished, Surveyed};
 use crate::count::revise_shares;
-use crate::libraries::Libraries;
-use crate::long_reads::Outcome;
+use crate::drafts::{self, Draft, Spelt};
 use crate::measure::MeasureMemo;
 use crate::progress::Phase;
+use crate::saved_sequences::SavedSequences;
 use crate::saved_tasks::SavedTasks;
-use crate::stage::digest;
+use crate::scaffolds::{self, Scaffolded};
+use crate::stage::{Stage, digest};
 
 /// Reads are looked up in the unitigs.
 const ANCHOR: Phase = Phase::named("anchor");
@@ -34,8 +35,6 @@ const ANCHOR: Phase = Phase::named("anchor");
 const RECRUIT: Phase = Phase::named("recruit");
 /// The ends of unitigs are extended and joined.
 const EXTEND: Phase = Phase::named("extend");
-/// The chains of joined unitigs are spelt out as contigs.
-const SPELL: Phase = Phase::named("spell");
 
 /// What one node remembers of this stage. The node passes the same value to each attempt at the assembly.
 #[derive(Default)]
@@ -54,6 +53,14 @@ impl PairsMemo {
         }
         Ref::map(self.0.borrow(), |(_, memos)| memos)
     }
+}
+
+/// What the pairs have made of a graph.
+struct Joined<'a> {
+    scaffolded: Scaffolded<'a>,
+    inserts: Inserts,
+    /// The pairs that were found to lie far apart, if they were left out.
+    distant: Option<DistantPairs>,
 }
 
 /// The options that the contigs depend on, apart from those of the graph.
@@ -106,38 +113,97 @@ fn join_and_measure(
     mut assembly: Assembly,
     keys: [u64; 2],
 ) -> Result<Result<Finished, Unusable>> {
-    let Surveyed { rules, substitutions, merged_bubbles } = assembly.surveyed.expect("the graph was built for pairs");
+    let surveyed = assembly.surveyed.expect("the graph was built for pairs");
+    let (rules, mate_lanes) = (&surveyed.rules, context.reads_of(GivenAs::MatePairs).lanes);
     context.enter(rules.k, ANCHOR);
-    let long_reads = Cell::new(None);
-    let finish = |contigs, alternates| {
-        revise_shares(context)?;
-        let sequences = match context.reads_of(GivenAs::LongReads).is_empty() {
-            true => Sequences::of_lists(context.team, &assembly.graph, contigs, alternates)?,
-            false => {
-                let (sequences, outcome) =
-                    crate::long_reads::join(context, &assembly.graph, &rules, [contigs, alternates])?;
-                long_reads.set(Some(outcome));
-                sequences
-            }
-        };
-        // They may be saved next, and damaged ones would then fail every later run too.
-        assembly.verify(context, &sequences).map(|()| sequences)
-    };
-    let joined =
-        join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest).0, keys, &long_reads, &finish);
-    if matches!(joined, Ok(Err(_))) {
-        memo.clear();
-    }
-    let Joined { sequences, inserts, mate_libraries, distant, lanes, figures, totals } = match joined? {
+    let joined = with_batches(context, rules.k, &mate_lanes, |batches| {
+        join(context, &assembly, rules, batches, &memo.for_reads(context.reads.digest).0, keys)
+    });
+    let Joined { scaffolded, inserts, distant } = match joined? {
         Ok(joined) => joined,
-        Err(unusable) => return Ok(Err(unusable)),
+        Err(unusable) => {
+            memo.clear();
+            return Ok(Err(unusable));
+        }
     };
-    totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
-    let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
-    context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
+    assembly.statistics.pairing = Some(describe(context, &surveyed, &inserts, scaffolded.draft.figures));
+    assembly.statistics.warnings.extend(Code::DistantMates.if_any(distant));
+    drafts::finish(context, assembly, scaffolded).map(Ok)
+}
 
-    let [half_depth_substitutions, full_depth_substitutions] = substitutions;
-    let pairing = Pairing {
+/// Runs the stages from the graph to the scaffolds. If many of the pairs lie far apart in the contigs, those are made again without them.
+fn join<'a>(
+    context: &Context<'a>,
+    assembly: &Assembly,
+    rules: &PairRules,
+    batches: &Batches,
+    memo: &Memo,
+    [key, with_lanes]: [u64; 2],
+) -> Result<Result<Joined<'a>, Unusable>> {
+    let (team, totals, given_rules) = (context.team, &Totals::default(), || Ok(*rules));
+    context.progress.expect(batches.numbers.len());
+    let placements = RefCell::new(SavedTasks::find(context, digest(&(with_lanes, "placed")))?);
+    let waypoints = &TaskWaypoints { context, batches: batches.numbers, memo: &memo.placements, placements };
+    let [store, second_store] = &[0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });
+    let joiner =
+        match Joiner::new(team, Input { graph: &assembly.graph, rules, batches, memo, store, waypoints, totals })? {
+            Ok(joiner) => joiner,
+            Err(unusable) => return Ok(Err(unusable)),
+        };
+    let scaffold = |joiner: &Joiner, contigs: Stage<Draft<Sequences>>| {
+        let stage = contigs.then("scaffolds", (), |draft| scaffolds::by_pairs(context, rules, (joiner, totals), draft));
+        Ok(Joined { scaffolded: stage.run()?, inserts: joiner.inserts.clone(), distant: joiner.distant })
+    };
+    let draft =
+        drafts::to_sequences(context, assembly, &given_rules, spell(context, &joiner, batches, rules.k, with_lanes))
+            .supplement(
+                |draft, key| saved::save_draft(context, rules.k, key, draft, totals),
+                |key| saved::restore_draft(context, rules.k, key),
+            )
+            .run()?;
+    let Some(distant) = joiner.find_distant_pairs(team, &draft.sequences.contigs)? else {
+        return scaffold(&joiner, Stage::within(context, with_lanes, draft)).map(Ok);
+    };
+    drop(draft);
+    joiner.without(team, distant, second_store, |second| {
+        let spelt = spell(context, &second, batches, rules.k, digest(&(with_lanes, "without distant pairs")));
+        scaffold(&second, drafts::to_sequences(context, assembly, &given_rules, spelt))
+    })
+}
+
+/// The first stage, in which the pairs join the unitigs.
+fn spell<'a>(
+    context: &'a Context,
+    joiner: &'a Joiner,
+    batches: &'a Batches,
+    k: usize,
+    key: u64,
+) -> Stage<'a, Draft<Spelt>> {
+    let announce = move |step| match step {
+        Step::Recruit => {
+            context.enter(k, RECRUIT);
+            context.progress.expect(batches.numbers.len());
+        }
+        Step::Extend => context.enter(k, EXTEND),
+        Step::Spell => {
+            // The index and the recruited reads have just been dropped, and nothing as large follows.
+            context.team.pool().trim_spills();
+            context.enter(k, Phase::SPELL);
+        }
+    };
+    Stage::within(context, key, ()).then("join", (), move |()| {
+        let ([contigs, alternates], figures) = joiner.spell(context.team, &announce)?;
+        revise_shares(context)?;
+        Ok(Draft { sequences: Spelt { contigs, alternates, are_unitigs: false }, figures, long_reads: None })
+    })
+}
+
+/// What the pairs have shown and done, for the report.
+fn describe(context: &Context, surveyed: &Surveyed, inserts: &Inserts, figures: Figures) -> Pairing {
+    let &Surveyed { rules, substitutions: [half_depth_substitutions, full_depth_substitutions], merged_bubbles } =
+        surveyed;
+    let Figures { anchors, repeats, alleles, joined_ends, .. } = figures;
+    Pairing {
         shortest_insert: *inserts.ranges[0].start() as u64,
         median_insert: inserts.quartiles[1],
         longest_insert: inserts.longest as u64,
@@ -153,116 +219,17 @@ fn join_and_measure(
         repeats,
         alleles,
         joins: joined_ends / 2,
-    };
-    assembly.statistics.pairing = Some(pairing);
-    assembly.statistics.warnings.extend(Code::DistantMates.if_any(distant));
-    let mut libraries = Libraries::new(&context.reads, Some(lanes));
-    libraries.add(&context.reads.lanes_given_as(GivenAs::MatePairs), mate_libraries);
-    settle_doubts(context, &rules, &sequences, &mut libraries)?;
-    libraries.record(&mut assembly.statistics);
-    long_reads.get().inspect(|outcome| outcome.record(context, &mut assembly.statistics));
-    assembly.finish(context, sequences).map(Ok)
-}
-
-/// Takes the unitigs as the contigs, and orders them into scaffolds if there are mate pairs. The whole team must call this.
-pub(crate) fn scaffold_unitigs(context: &Context, assembly: &mut Assembly) -> Result<Sequences> {
-    let (team, k, summary) = (context.team, assembly.graph.k(), context.reads.summary);
-    let graph = &assembly.graph;
-    let rules =
-        || graph.survey(team, assembly.rules.copy_tenths).map(|it| it.rules(context.options, k, |k| summary.kmers(k)));
-    let (mut sequences, long_reads) = match context.reads_of(GivenAs::LongReads).is_empty() {
-        false => {
-            let (sequences, outcome) = crate::long_reads::join(
-                context,
-                graph,
-                &rules()?,
-                [Sequences::list_unitigs(team, graph)?, Vec::new()],
-            )?;
-            (sequences, Some(outcome))
-        }
-        true => (Sequences::of_unitigs(team, graph)?, None),
-    };
-    let (mut libraries, mate_lanes) =
-        (Libraries::new(&context.reads, None), context.reads.lanes_given_as(GivenAs::MatePairs));
-    if !mate_lanes.is_empty() || !libraries.in_doubt().is_empty() {
-        context.enter(k, SPELL);
-        let rules = rules()?;
-        if !mate_lanes.is_empty() {
-            let scaffold =
-                |batches: &Batches| thresh_pairs::scaffold_by_mate_pairs(team, &rules, batches, &mut sequences);
-            let (measured, totals) = with_batches(context, k, &mate_lanes, scaffold)?;
-            totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
-            libraries.add(&mate_lanes, measured);
-        }
-        settle_doubts(context, &rules, &sequences, &mut libraries)?;
     }
-    libraries.record(&mut assembly.statistics);
-    long_reads.inspect(|outcome| outcome.record(context, &mut assembly.statistics));
-    Ok(sequences)
-}
-
-/// Measures the lanes in the contigs of which the anchors have not shown what they are.
-fn settle_doubts(context: &Context, rules: &PairRules, sequences: &Sequences, libraries: &mut Libraries) -> Result<()> {
-    /// Each has several histograms on every thread, which are not in the pool.
-    const LANES_AT_ONCE: usize = 48;
-    let measure =
-        |batches: &Batches| thresh_pairs::measure_in_contigs(context.team, rules, batches, &sequences.contigs);
-    for lanes in libraries.in_doubt().chunks(LANES_AT_ONCE) {
-        libraries.add(lanes, with_batches(context, rules.k, lanes, measure)?);
-    }
-    Ok(())
-}
-
-fn join(
-    context: &Context,
-    graph: &UnitigGraph,
-    rules: &PairRules,
-    memo: &Memo,
-    [key, with_lanes]: [u64; 2],
-    long_reads: &Cell<Option<Outcome>>,
-    finish: &dyn Fn(Vec<StoredContigs>, Vec<StoredContigs>) -> Result<Sequences>,
-) -> Result<Result<Joined, Unusable>> {
-    let ordinary = context.reads.share.iter().filter(|&&it| context.reads.given_as(it) == GivenAs::Ordinary);
-    let batches = &Vec::from_iter(ordinary.copied());
-    context.progress.expect(batches.len());
-    let waypoints = TaskWaypoints {
-        context,
-        batches,
-        memo: &memo.placements,
-        placements: RefCell::new(SavedTasks::find(context, digest(&(with_lanes, "placed")))?),
-        contigs: SavedSequences {
-            context,
-            k: rules.k,
-            key: digest(&(with_lanes, "contigs")),
-            are_always_saved: context.node.spans_hosts,
-        },
-        long_reads,
-    };
-    let [first, second] = [0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });
-    let enter = |step| match step {
-        Step::Recruit => {
-            context.enter(rules.k, RECRUIT);
-            context.progress.expect(batches.len());
-        }
-        Step::Extend => context.enter(rules.k, EXTEND),
-        Step::Spell => {
-            // The index and the recruited reads have just been dropped, and nothing as large follows.
-            context.team.pool().trim_spills();
-            context.enter(rules.k, SPELL);
-        }
-    };
-    let hooks = Hooks { announce: &enter, waypoints: &waypoints, finish };
-    with_batches(
-        context,
-        rules.k,
-        &context.reads.lanes_given_as(GivenAs::MatePairs),
-        |batches| with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, batches, memo, [&first, &second], &hooks)),
-    )
 }
 
 /// Gives `work` this node's ordinary batches as pairs for a graph at this k, and its share of the lanes that are to be placed
 /// in the contigs.
-fn with_batches<T>(context: &Context, k: usize, in_contigs: &[usize], work: impl FnOnce(&Batches) -> T) -> T {
+pub(crate) fn with_batches<T>(
+    context: &Context,
+    k: usize,
+    in_contigs: &[usize],
+    work: impl FnOnce(&Batches) -> T,
+) -> T {
     let (reads, progress) = (&context.reads, context.progress);
     let share = |&lane: &usize| LaneShare { numbers: reads.share_of(lane).to_vec(), all: reads.lengths[lane] };
     let ordinary = reads.lanes.iter().filter(|lane| lane.given_as == GivenAs::Ordinary);

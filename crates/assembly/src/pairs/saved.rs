@@ -1,17 +1,16 @@
 //! Keeps the work on the pairs in supplements to the checkpoint of the graph.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use thresh_exchange::Result;
-use thresh_graph::{Outline, Sequences};
-use thresh_pairs::{Figures, LaneSamples, PassStore, Passes, PlacementMemo, SavedPasses, Total, Waypoints};
+use thresh_graph::Sequences;
+use thresh_pairs::{Figures, LaneSamples, PassStore, Passes, PlacementMemo, SavedPasses, Totals, Waypoints};
 use thresh_rules::pairs::InsertSample;
 
 use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
-use crate::long_reads::Outcome;
+use crate::drafts::Draft;
+use crate::saved_sequences::SavedSequences;
 use crate::saved_tasks::SavedTasks;
 use crate::stage::digest;
 
@@ -56,16 +55,13 @@ impl PassStore for PassCheckpoints<'_> {
     }
 }
 
-/// Keeps the placements and the contigs as saved tasks.
+/// Keeps the placements as saved tasks.
 pub(super) struct TaskWaypoints<'a> {
     pub context: &'a Context<'a>,
     /// This node's batches of ordinary pairs.
     pub batches: &'a [usize],
     pub memo: &'a PlacementMemo,
     pub placements: RefCell<SavedTasks<'a>>,
-    pub contigs: SavedSequences<'a>,
-    /// What the long reads have done to the contigs.
-    pub long_reads: &'a Cell<Option<Outcome>>,
 }
 
 impl Waypoints for TaskWaypoints<'_> {
@@ -82,53 +78,31 @@ impl Waypoints for TaskWaypoints<'_> {
     fn save_placements(&self, batches: &[usize], inserts: &(InsertSample, LaneSamples)) -> Result<()> {
         self.placements.borrow_mut().save(inserts, batches.to_vec(), |at| self.memo.record(batches[at]))
     }
-
-    fn contigs(&self) -> Result<Option<(Sequences, Figures)>> {
-        let Some((contigs, (figures, long_reads))) = self.contigs.restore()? else { return Ok(None) };
-        self.long_reads.set(long_reads);
-        Ok(Some((contigs, figures)))
-    }
-
-    fn save_contigs(&self, contigs: &Sequences, add_up: &dyn Fn() -> Result<(Vec<Total>, Figures)>) -> Result<()> {
-        self.contigs.save(contigs, || {
-            let (totals, figures) = add_up()?;
-            totals.iter().try_for_each(|total| self.context.verify(total.what, total.found, total.expected))?;
-            Ok((figures, self.long_reads.get()))
-        })
-    }
 }
 
-/// Keeps sorted sequences as saved tasks, with a note.
-pub(super) struct SavedSequences<'a> {
-    pub context: &'a Context<'a>,
-    pub k: usize,
-    pub key: u64,
-    /// Whether they are saved even if the team is not under churn.
-    pub are_always_saved: bool,
+/// Saves the contigs before they are scaffolded, unless the totals so far show a fault.
+pub(super) fn save_draft(
+    context: &Context,
+    k: usize,
+    key: u64,
+    draft: &Draft<Sequences>,
+    totals: &Totals,
+) -> Result<()> {
+    saved_contigs(context, k, key).save(&draft.sequences, || {
+        let (totals, figures) = totals.of_team(context.team, draft.figures)?;
+        context.verify_totals(&totals).map(|()| (figures, draft.long_reads))
+    })
 }
 
-impl SavedSequences<'_> {
-    pub fn save<T: Serialize>(&self, sequences: &Sequences, note: impl FnOnce() -> Result<T>) -> Result<()> {
-        let mut saved = SavedTasks::find(self.context, self.key)?;
-        saved.takes_more |= self.are_always_saved;
-        if !saved.takes_more {
-            return Ok(());
-        }
-        let note = note()?;
-        sequences.save(self.context.team, |outline, chunks, piece| saved.save(&(outline, note), chunks, piece))
-    }
+/// The first node gets the figures of all.
+pub(super) fn restore_draft(context: &Context, k: usize, key: u64) -> Result<Option<Draft<Sequences>>> {
+    Ok(saved_contigs(context, k, key).restore()?.map(|(sequences, (figures, long_reads))| Draft {
+        sequences,
+        figures: if context.team.rank() == 0 { figures } else { Figures::default() },
+        long_reads,
+    }))
+}
 
-    pub fn restore<T: DeserializeOwned>(&self) -> Result<Option<(Sequences, T)>> {
-        let (team, saved) = (self.context.team, SavedTasks::find(self.context, self.key)?);
-        let Some((outline, note)) = saved.note::<(Outline, T)>() else { return Ok(None) };
-        self.context.enter(self.k, super::SPELL);
-        let own = outline.own_chunks(team);
-        let sequences = outline.fill(team, |take| saved.restore(&own, take))?;
-        if sequences.is_none() && team.rank() == 0 {
-            tracing::warn!(
-                "the restored contigs fail their checksum, so they are spelt again; this is a bug or faulty memory"
-            );
-        }
-        Ok(sequences.map(|sequences| (sequences, note)))
-    }
+fn saved_contigs<'a>(context: &'a Context, k: usize, key: u64) -> SavedSequences<'a> {
+    SavedSequences { context, k, key, are_always_saved: context.node.spans_hosts }
 }

@@ -91,6 +91,11 @@ impl Sequences {
         Self::sort(team, graph, [contigs, alternates], true)
     }
 
+    /// Takes contigs and alternates that are not paths through a [`UnitigGraph`], and only sorts and names them.
+    pub fn without_graph(team: &Team, k: usize, lists: [Vec<StoredContigs>; 2]) -> Result<Self> {
+        Self::order(team, k, lists, Vec::new(), KmerChecksum::default())
+    }
+
     /// Sorts the scaffolds in the lists of all nodes, and adds them to the checksums.
     pub fn add_scaffolds(&mut self, team: &Team, lists: Vec<StoredContigs>) -> Result<()> {
         let (k, lists) = (self.contigs.k, lists.into_iter().map(|list| (list, Vec::new())).collect());
@@ -101,13 +106,24 @@ impl Sequences {
         Ok(())
     }
 
-    fn sort(team: &Team, graph: &UnitigGraph, lists: [Vec<StoredContigs>; 2], may_be_held: bool) -> Result<Self> {
+    /// Does the same. Unless any sequence `may_be_held` by a longer one, that is not looked for.
+    pub fn sort(team: &Team, graph: &UnitigGraph, lists: [Vec<StoredContigs>; 2], may_be_held: bool) -> Result<Self> {
         let [contigs, mut alternates] = lists;
         let (kmers, held) = search::search(team, graph, &contigs, &mut alternates, may_be_held)?;
+        Self::order(team, graph.k(), [contigs, alternates], held, kmers)
+    }
+
+    /// `held` says for each list in turn which of its sequences are left out.
+    fn order(
+        team: &Team,
+        k: usize,
+        lists: [Vec<StoredContigs>; 2],
+        held: Vec<Vec<usize>>,
+        kmers: KmerChecksum,
+    ) -> Result<Self> {
         let mut held = held.into_iter();
-        let lists = [contigs, alternates]
-            .map(|lists| lists.into_iter().map(|list| (list, held.next().unwrap_or_default())).collect());
-        let ([contigs, alternates], kmers) = order::sort(team, graph.k(), [graph.k(), KEY_BASES], lists, kmers, 0)?;
+        let lists = lists.map(|lists| lists.into_iter().map(|list| (list, held.next().unwrap_or_default())).collect());
+        let ([contigs, alternates], kmers) = order::sort(team, k, [k, KEY_BASES], lists, kmers, 0)?;
         Ok(Self {
             contigs: contigs.contigs,
             alternates: Some(alternates.contigs),

@@ -2,8 +2,8 @@
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{EditableGraph, SequenceBuf, Text, Unitigs};
-use thresh_pairs::{Batches, Joined, Memo};
+use thresh_graph::{EditableGraph, SequenceBuf, Sequences, Text, Unitigs};
+use thresh_pairs::{Batches, Figures, Input, Joiner, Memo, Totals};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::Options;
 use thresh_rules::pairs::Unusable;
@@ -45,10 +45,8 @@ pub fn join_with_memos(
     let (nodes, passes_of_second_join) = (memos.len(), Passes::default());
     let (k, mut summary) = (graph.k, Summary::default());
     batches.iter().for_each(|batch| summary.merge(&batch.summary()));
-    let texts = Team::run_with_own_pools(
-        &Vec::from_iter(pools.iter().copied().cycle().take(nodes)),
-        2,
-        |team| -> Result<_> {
+    let texts =
+        Team::run_with_own_pools(&Vec::from_iter(pools.iter().copied().cycle().take(nodes)), 2, |team| -> Result<_> {
             if let Some(&bytes) = [0, 300].get(graph.unitigs.len() % 3) {
                 team.set_most_gathered_bytes(bytes);
             }
@@ -78,13 +76,13 @@ pub fn join_with_memos(
                 may_move: true,
                 get: &get,
             };
-            let finish = |contigs, alternates| thresh_graph::Sequences::of_lists(team, &graph, contigs, alternates);
-            let hooks = thresh_pairs::Hooks { announce: &drop, waypoints: &(), finish: &finish };
-            let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], [&Store(team, passes), &Store(team, &passes_of_second_join)], &hooks))?
-            {
+            let (memo, store, totals) = (&memos[team.rank()], &Store(team, passes), &Totals::default());
+            let input = Input { graph: &graph, rules: &rules, batches: &batches, memo, store, waypoints: &(), totals };
+            let (sequences, figures) = match sequences(team, input, &Store(team, &passes_of_second_join))? {
                 Ok(joined) => joined,
                 Err(unusable) => return Ok(Err(unusable)),
             };
+            let (totals, figures) = totals.of_team(team, figures)?;
             assert!(totals.iter().all(|total| total.found == total.expected), "{totals:?}");
             *passes.indexed_kmers.lock() = totals.iter().find(|it| it.what.contains("in the index")).unwrap().found;
             assert_eq!(figures.accounted_for, figures.in_graph);
@@ -100,8 +98,26 @@ pub fn join_with_memos(
                 agp,
             ];
             Ok(Ok(texts.map(|text| text.to_vec().unwrap())))
-        },
-    );
+        });
     let texts = texts.into_iter().map(Result::unwrap).collect::<Result<Vec<_>, _>>()?;
     Ok([0, 1, 2, 3, 4, 5].map(|file| texts.iter().flat_map(|texts| &texts[file]).copied().collect()))
+}
+
+/// Joins the unitigs, once more if many pairs lie far apart, and adds the scaffolds.
+fn sequences(team: &Team, input: Input, second_store: &Store) -> Result<Result<(Sequences, Figures), Unusable>> {
+    let spell = |joiner: &Joiner| -> Result<_> {
+        let ([contigs, alternates], figures) = joiner.spell(team, &drop)?;
+        Ok((Sequences::of_lists(team, input.graph, contigs, alternates)?, figures))
+    };
+    let scaffold =
+        |joiner: &Joiner, (mut sequences, figures)| joiner.scaffold(team, &mut sequences).map(|_| (sequences, figures));
+    let joiner = match Joiner::new(team, input)? {
+        Ok(joiner) => joiner,
+        Err(unusable) => return Ok(Err(unusable)),
+    };
+    let first = spell(&joiner)?;
+    match joiner.find_distant_pairs(team, &first.0.contigs)? {
+        None => scaffold(&joiner, first).map(Ok),
+        Some(distant) => joiner.without(team, distant, second_store, |second| scaffold(&second, spell(&second)?)),
+    }
 }
