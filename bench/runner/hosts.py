@@ -5,7 +5,7 @@ On every host, each with its own RANK (the variable THRESH names the executable)
       simulate this host's share of the reads, drawn from the whole genome, which by default has 40 Mb for each host
   run RANK PEERS SECRET_FILE READS_DIR WORK_DIR START_AT [ASSEMBLE OPTIONS...]
       empty the page cache, wait for the Unix time START_AT so that all hosts start together, and assemble into
-      WORK_DIR/out; then print the exit code and the seconds since START_AT
+      WORK_DIR/out; then print the exit code and the seconds since START_AT, and on rank 0 where the time went
   parts OUT HOST                      check the parts that this host holds against the manifest
 
 Afterwards:
@@ -26,6 +26,7 @@ import time
 import zlib
 from pathlib import Path
 
+from . import steps
 from .runs import ROOT, call
 
 THRESH = os.environ.get("THRESH", "thresh")
@@ -52,7 +53,10 @@ def run(rank, peers, secret, reads, work, start_at, *options):
     late, job = since_start(), ["--peers", peers, "--rank", rank, "--secret-file", secret, "--state-dir", state]
     job += ["--job-name", f"bench-{start_at}"]
     status = subprocess.call([THRESH, "assemble", *job, "-o", out, *options, *sorted(Path(reads).glob("*.fq*"))])
-    print(f"exit={status} late={late:.2f} seconds={since_start():.2f}")
+    seconds = since_start()
+    if rank == "0" and (out / "run.json").exists() and (timing := load(out / "run.json").get("timing")):
+        steps.summary(timing)
+    print(f"exit={status} late={late:.2f} seconds={seconds:.2f}")
     sys.exit(status)
 
 

@@ -1,47 +1,73 @@
-"""Shows where the time of a job went, step by step. Usage: bench/run steps LOG...
+"""Shows where the time of a job went. Usage: bench/run steps RUN.json [--each]
 
-The logs are those of all nodes of one undisturbed run with THRESH_LOG=trace, in one file or in many. A row covers all
-that was done since the step before. A node is busy when it is not waiting at the step's end. Times are in milliseconds.
+It needs the run.json of a job on several hosts or with --steps, or one that is filed under bench/results/. The tables are
+Markdown. --each adds a row for each step, and their sums by source file.
 """
 
-import re
-import statistics
+import json
+import sys
 from collections import defaultdict
+from pathlib import Path
 
-NUMBERS = ["rank", "wall_us", "waiting_us", "cpu_us", "sent", "received"]
-COLUMNS = ["wall", "busy", "busy max", "cpu", "cpu max", "MB in", "MB in max"]
-
-
-def read(paths):
-    steps = defaultdict(list)
-    for path in paths:
-        with open(path, errors="replace") as lines:
-            for line in lines:
-                fields = dict(re.findall(r"(\w+)=(\S+)", re.sub(r"\x1b\[\d+m", "", line)))
-                if "wall_us" in fields:
-                    place = fields["place"].removeprefix("crates/").replace("/src/", "/")
-                    steps[int(fields["step"]), fields["kind"], place].append({it: int(fields[it]) for it in NUMBERS})
-    return dict(sorted(steps.items()))
+TIMES = {"Seconds": "seconds", "Half done": "half_done", "90%": "most_done", "Last": "last_done"}
+SHARES = ["computing", "sending", "disk", "taken", "idle", "barrier"]
 
 
-def figures(nodes):
-    busy = [(node["wall_us"] - node["waiting_us"]) / 1e3 for node in nodes]
-    cpu, received = [node["cpu_us"] / 1e3 for node in nodes], [node["received"] / 1e6 for node in nodes]
-    wall = statistics.mean(node["wall_us"] for node in nodes) / 1e3
-    return [wall, *(summary(values) for values in (busy, cpu, received) for summary in (statistics.mean, max))]
+def table(heads, rows):
+    print("\n| " + " | ".join(heads) + " |\n" + "|---" * len(heads) + "|")
+    for row in rows:
+        print("| " + " | ".join(map(str, row)) + " |")
 
 
-def row(label, values, end=""):
-    print(f"{label:<62}" + "".join(f"{value:>10.1f}" for value in values) + end)
+def times(steps, decimals):
+    return [f"{sum(step[key] for step in steps):.{decimals}f}" for key in TIMES.values()]
 
 
-def main(*paths):
-    print(f"{'step':<62}" + "".join(f"{name:>10}" for name in COLUMNS) + "  latest rank")
-    by_file = defaultdict(list)
-    for (step, kind, place), nodes in read(paths).items():
-        latest = max(nodes, key=lambda node: node["wall_us"] - node["waiting_us"])["rank"]
-        row(f"{step:>4} {kind:<7}{place}", figures(nodes), f"  {latest}")
-        by_file[place.split(":")[0]].append(figures(nodes))
-    print()
-    for file, rows in [*by_file.items(), ("all", sum(by_file.values(), []))]:
-        row(f"{len(rows):>4} steps in {file}", map(sum, zip(*rows)))
+def causes(seconds):
+    return ", ".join(f"{cause} {time:.2f}" for cause, time in sorted(seconds.items(), key=lambda it: -it[1]))
+
+
+def summary(timing):
+    limit, total, holdups = timing["limit"], timing["total"], timing["holdups"]
+    print(
+        f"{total['steps']} steps took {total['seconds']:.2f} s, and the limit is {limit['seconds']:.2f} s: "
+        f"the cores need {limit['computing_seconds']:.2f} s for thresh and {limit['network_cpu_seconds']:.2f} s for "
+        f"the network, and the links {limit['link_seconds']:.2f} s at {limit['link_bytes_per_second'] / 1e6:.0f} MB/s."
+    )
+    rows = (
+        [it["phase"], it["steps"], *times([it], 2), *(f"{it['shares'][share]:.0%}" for share in SHARES)]
+        for it in [*timing["phases"], total]
+    )
+    table(["Phase", "Steps", *TIMES, *map(str.capitalize, SHARES)], rows)
+    print(f"\nThe tail is {total['last_done'] - total['most_done']:.2f} s: {causes(holdups['causes'])}.")
+    print(f"{holdups['last_nodes']} nodes were last in some step.")
+    print(f"Another {total['seconds'] - total['last_done']:.2f} s pass between the last arrivals and the ends of the steps.")
+    rows = (
+        [it["node"], it["host"], f"{it['seconds']:.2f}", it["steps"], f"{it['stolen']:.0%}", causes(it["causes"])]
+        for it in holdups["worst"]
+    )
+    table(["Node", "Host", "Held up", "Steps", "Stolen", "Why"], rows)
+
+
+def each(steps):
+    def costs(steps):
+        cpu, sent = (sum(step[key] for step in steps) for key in ("cpu_seconds", "sent_bytes"))
+        return [*times(steps, 3), f"{cpu:.3f}", f"{sent / 1e6:.2f}"]
+
+    heads, by_file = [*TIMES, "CPU s a node", "MB a node"], defaultdict(list)
+    rows = (
+        [it["step"], it["phase"], it["kind"], it["place"], *costs([it]), it["last_node"], it["cause"]] for it in steps
+    )
+    table(["Step", "Phase", "Kind", "Place", *heads, "Last node", "Why"], rows)
+    for step in steps:
+        by_file[step["place"].split(":")[0]].append(step)
+    table(["File", "Steps", *heads], ([file, len(steps), *costs(steps)] for file, steps in by_file.items()))
+
+
+def main(path=None, *options):
+    timing = path and json.loads(Path(path).read_text()).get("timing")
+    if not timing:
+        sys.exit(__doc__)
+    summary(timing)
+    if "--each" in options:
+        each(timing["steps"])

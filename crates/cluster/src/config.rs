@@ -217,6 +217,8 @@ pub struct Config {
     /// The id of the result that OUT held then, if the job that this command resumes may have published it before it was
     /// killed. The job ends at once if it turns out to be another.
     pub published: Option<u64>,
+    /// Whether it writes the figures of each step and node into OUT, if it has rank 0.
+    pub writes_steps: bool,
     /// What the command has asked for. It is recorded with the results, for `thresh check`.
     pub request: serde_json::Value,
     /// Where data goes that does not fit in memory. Nothing in it outlives the process.

@@ -21,6 +21,7 @@ use thresh_transport::{Endpoint, Stream};
 use tokio::runtime::Handle;
 
 use crate::config::host_part;
+use crate::cores::CoreTimes;
 use crate::protocol::messages::Phase;
 
 /// A file is written back in pieces that take about this long, within these bounds on their size.
@@ -131,6 +132,8 @@ pub struct Platform {
     pub observer: Arc<dyn Observer>,
     /// Tells the versions of an input file apart.
     pub stamper: Stamper,
+    /// Tells how the cores have spent their time.
+    pub core_times: fn() -> Option<CoreTimes>,
     /// See [`thresh_exchange::Setup::link_readers`].
     pub link_readers: Option<Handle>,
 }
@@ -138,7 +141,8 @@ pub struct Platform {
 impl Platform {
     /// Makes a platform without an observer.
     pub fn new(network: Arc<dyn Network>, disk: Arc<dyn Disk>, scheduler: Arc<dyn Scheduler>) -> Self {
-        Self { network, disk, scheduler, observer: Arc::new(()), stamper: Stamp::of, link_readers: None }
+        let (stamper, core_times) = (Stamp::of, CoreTimes::read);
+        Self { network, disk, scheduler, observer: Arc::new(()), stamper, core_times, link_readers: None }
     }
 }
 

@@ -31,7 +31,7 @@
 //! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
 //! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one. `shares`
-//! says which node owns a hash, `transit` measures how long frames take, and `steps` logs the time of each step.
+//! says which node owns a hash, `transit` measures how long frames take, and `steps` times the barriers.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -64,6 +64,7 @@ pub use scheduler::{Scheduler, Threads};
 pub use setup::Setup;
 pub use shares::Shares;
 pub use sink::{Message, Sink};
+pub use steps::Step;
 pub use sums::Sums;
 pub use team::{Answer, Broker, Interrupter, Post, SharedTasks, TaskKind, Team, Volume};
 pub use transit::Inflow;

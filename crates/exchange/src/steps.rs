@@ -1,35 +1,40 @@
-//! Numbers the collective steps of a team, and logs each of them at the level `trace`.
-//!
-//! All nodes take the same steps, so the lines with one number show which node kept the others waiting, and whether it
-//! was computing or sending. A line covers all the time since the step before. `bench/run steps` makes a table of them.
+//! Numbers the collective steps of a team, adds up the time at their barriers, and tells an observer of each.
 
 use std::panic::Location;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Gauges, Scheduler};
-
-/// A node's running totals at one moment.
-#[derive(Clone, Copy)]
-struct Totals {
-    time: Instant,
-    at_barriers: Duration,
-    processor: Duration,
-    sent: u64,
-    received: u64,
+/// A step that has just ended on this node. All nodes of a team take the same steps.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// The team's first step is 1.
+    pub number: u32,
+    /// `reduce`, `gather`, `scan`, or the [`Volume`](crate::Volume) of an exchange.
+    pub kind: &'static str,
+    /// Where the program has asked for it.
+    pub place: &'static Location<'static>,
+    /// For how long this node has waited at its barrier.
+    pub waited: Duration,
+    /// The processor time that it has used meanwhile, mostly to take messages.
+    pub used_waiting: Duration,
 }
+
+pub(crate) type Observer = Box<dyn Fn(Step) + Send + Sync>;
 
 /// The steps that one node has taken in one team.
 #[derive(Default)]
 pub(crate) struct Steps {
     begun: AtomicU32,
     barrier_nanos: AtomicU64,
-    after_last: Mutex<Option<Totals>>,
+    /// [`Step::waited`] and [`Step::used_waiting`] of the present step.
+    waiting: Mutex<(Duration, Duration)>,
     /// When the busy time was last taken, or else the first step began, and the time at barriers until then.
     busy_since: Mutex<Option<(Instant, Duration)>>,
+    pub observer: OnceLock<Observer>,
 }
 
 impl Steps {
@@ -44,8 +49,10 @@ impl Steps {
         self.begun.load(Relaxed)
     }
 
-    pub fn add_time_at_barrier(&self, time: Duration) {
+    pub fn add_time_at_barrier(&self, time: Duration, processor_time: Duration) {
         self.barrier_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+        let mut waiting = self.waiting.lock();
+        *waiting = (waiting.0 + time, waiting.1 + processor_time);
     }
 
     pub fn time_at_barriers(&self) -> Duration {
@@ -58,31 +65,14 @@ impl Steps {
         (now.0 - before.0).saturating_sub(now.1 - before.1)
     }
 
-    /// Logs the step that has just ended, with the place in the program that asked for it.
+    /// Tells of the step that has just ended, with the place in the program that asked for it.
     #[track_caller]
-    pub fn end(&self, kind: &str, rank: usize, gauges: &Gauges, scheduler: &dyn Scheduler) {
-        if !tracing::enabled!(tracing::Level::TRACE) {
-            return;
+    pub fn end(&self, kind: &'static str, rank: usize) {
+        let (number, place) = (self.begun(), Location::caller());
+        let (waited, used_waiting) = std::mem::take(&mut *self.waiting.lock());
+        tracing::trace!(step = number, rank, kind = %kind, place = %place, waiting_us = waited.as_micros());
+        if let Some(observer) = self.observer.get() {
+            observer(Step { number, kind, place, waited, used_waiting });
         }
-        let now = Totals {
-            time: Instant::now(),
-            at_barriers: self.time_at_barriers(),
-            processor: scheduler.processor_time(),
-            sent: gauges.sent().1,
-            received: gauges.received(),
-        };
-        let before = self.after_last.lock().replace(now).unwrap_or(now);
-        let place = Location::caller();
-        tracing::trace!(
-            step = self.begun(),
-            rank,
-            kind = %kind,
-            place = %format_args!("{}:{}", place.file(), place.line()),
-            wall_us = (now.time - before.time).as_micros(),
-            waiting_us = (now.at_barriers - before.at_barriers).as_micros(),
-            cpu_us = (now.processor - before.processor).as_micros(),
-            sent = now.sent - before.sent,
-            received = now.received - before.received,
-        );
     }
 }

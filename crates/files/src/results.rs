@@ -34,6 +34,8 @@ pub const MATRIX: &str = "kmers.table";
 pub const SAMPLE_NAMES: &str = "kmers.names";
 /// The figures of any job. A table or a matrix is read by them.
 pub const RUN: &str = "run.json";
+/// The figures of each step and node, under `--steps`.
+pub const STEPS: &str = "steps.tsv";
 /// The list of the files that thresh has written in OUT.
 pub const RECEIPT: &str = "thresh-assembly.json";
 

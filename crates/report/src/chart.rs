@@ -4,7 +4,7 @@ use crate::text::escape;
 
 const WIDTH: f64 = 560.0;
 const LEFT: f64 = 62.0;
-const RIGHT: f64 = WIDTH - 22.0;
+const MARGIN: f64 = 22.0;
 const TOP: f64 = 20.0;
 const FOOT: f64 = 40.0;
 
@@ -49,6 +49,7 @@ impl Axis {
 pub struct Chart {
     x: Axis,
     y: Axis,
+    right: f64,
     bottom: f64,
     svg: String,
 }
@@ -56,22 +57,27 @@ pub struct Chart {
 impl Chart {
     /// Draws the axes. `description` is for screen readers.
     pub fn new(description: &str, height: f64, x_title: &str, x: Axis, y: Axis) -> Self {
-        let mut svg =
-            format!(r#"<svg viewBox="0 0 {WIDTH} {height}" role="img" aria-label="{}">"#, escape(description));
-        let bottom = height - FOOT;
+        Self::of_size(description, (WIDTH, height), x_title, x, y)
+    }
+
+    /// The same for any width. A chart that is wider than usual takes a whole row of the page.
+    pub fn of_size(description: &str, (width, height): (f64, f64), x_title: &str, x: Axis, y: Axis) -> Self {
+        let (class, label) = (if width > WIDTH { r#" class="wide""# } else { "" }, escape(description));
+        let mut svg = format!(r#"<svg viewBox="0 0 {width} {height}"{class} role="img" aria-label="{label}">"#);
+        let (right, bottom) = (width - MARGIN, height - FOOT);
         for (value, label) in &y.ticks {
             let at = bottom - y.share(*value) * (bottom - TOP);
-            svg += &format!(r#"<path class="grid" d="M{LEFT} {at:.1}H{RIGHT}"/>"#);
+            svg += &format!(r#"<path class="grid" d="M{LEFT} {at:.1}H{right}"/>"#);
             svg += &text("end", LEFT - 7.0, at + 4.0, label);
         }
         for (value, label) in &x.ticks {
-            let at = LEFT + x.share(*value) * (RIGHT - LEFT);
+            let at = LEFT + x.share(*value) * (right - LEFT);
             svg += &format!(r#"<path class="axis" d="M{at:.1} {bottom}v4"/>"#);
             svg += &text("middle", at, bottom + 17.0, label);
         }
-        svg += &format!(r#"<path class="axis" d="M{LEFT} {bottom}H{RIGHT}"/>"#);
-        svg += &text("middle", (LEFT + RIGHT) / 2.0, height - 4.0, x_title);
-        Self { x, y, bottom, svg }
+        svg += &format!(r#"<path class="axis" d="M{LEFT} {bottom}H{right}"/>"#);
+        svg += &text("middle", (LEFT + right) / 2.0, height - 4.0, x_title);
+        Self { x, y, right, bottom, svg }
     }
 
     /// Draws boxes, each given by two opposite corners. A box that would be too thin to see is widened.
@@ -98,6 +104,13 @@ impl Chart {
         self.svg += &text(&format!("middle {class}"), at, TOP - 6.0, label);
     }
 
+    /// The same where a stretch begins, with the label to its right.
+    pub fn divide(&mut self, x: f64, label: &str) {
+        self.line("guide", [(x, 0.0), (x, self.y.end)]);
+        let (at, _) = self.place((x, 0.0));
+        self.svg += &text("guide", at + 2.0, TOP - 6.0, label);
+    }
+
     /// A horizontal line across the chart, with a label above its left end.
     pub fn level(&mut self, class: &str, y: f64, label: &str) {
         self.line(class, [(0.0, y), (self.x.end, y)]);
@@ -109,8 +122,8 @@ impl Chart {
     pub fn legend(&mut self, entries: &[(&str, &str)]) {
         for (row, (class, label)) in entries.iter().enumerate() {
             let y = TOP + 6.0 + 17.0 * row as f64;
-            self.svg += &format!(r#"<path class="{class}" d="M{} {y}h10v10h-10z"/>"#, RIGHT - 10.0);
-            self.svg += &text("end", RIGHT - 16.0, y + 9.0, label);
+            self.svg += &format!(r#"<path class="{class}" d="M{} {y}h10v10h-10z"/>"#, self.right - 10.0);
+            self.svg += &text("end", self.right - 16.0, y + 9.0, label);
         }
     }
 
@@ -120,7 +133,7 @@ impl Chart {
     }
 
     fn place(&self, (x, y): (f64, f64)) -> (f64, f64) {
-        (LEFT + self.x.share(x) * (RIGHT - LEFT), self.bottom - self.y.share(y) * (self.bottom - TOP))
+        (LEFT + self.x.share(x) * (self.right - LEFT), self.bottom - self.y.share(y) * (self.bottom - TOP))
     }
 }
 

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Timing;
+
 /// The input, timings and faults of a finished job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Job {
@@ -37,6 +39,9 @@ pub struct Job {
     pub faults: Vec<Fault>,
     /// The nodes that finished the job.
     pub per_node: Vec<NodeLoad>,
+    /// Where the time went, if the job had several hosts or `--steps`.
+    #[serde(default)]
+    pub timing: Option<Timing>,
 }
 
 impl Job {

@@ -2,11 +2,11 @@
 
 use crate::html::{card, table};
 use crate::text::{self, exact, plural, rounded};
-use crate::{Job, NodeLoad, Run, plots};
+use crate::{Job, NodeLoad, Run, plots, timing};
 
 /// The cards on time and on faults.
 pub fn time(job: &Job) -> String {
-    [timeline(job), phases(job), faults(job)].concat()
+    [timeline(job), phases(job), job.timing.as_ref().map(timing::cards).unwrap_or_default(), faults(job)].concat()
 }
 
 /// The cards with exact totals.

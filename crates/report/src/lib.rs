@@ -25,6 +25,7 @@ mod sample_warnings;
 mod sampled_kmers;
 mod summary;
 mod text;
+mod timing;
 mod trimming;
 
 use std::path::Path;
@@ -38,6 +39,9 @@ pub use measurements::{ContigDepths, Measurements, RareKmers};
 pub use run::{Pairing, Round, Run};
 pub use sampled_kmers::{COMPLETENESS_K, SampledKmer};
 pub use text::{bases, exact};
+pub use timing::{
+    Cause, CoreUse, Holdup, Holdups, Limit, NodeSteps, StepName, StepTime, StepUse, Stretch, Times, Timing, Trace,
+};
 pub use trimming::Trimming;
 
 /// The names of the reports: for programs, for people, and for MultiQC.

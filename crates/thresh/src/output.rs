@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use thresh_cluster::{AssemblyVersion, BEFORE_READER, Provenance, ReadLane, Task, digest_of_names};
 use thresh_files::Drafts;
-use thresh_files::out::{self, CONTIGS, COPIES, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM};
+use thresh_files::out::{self, CONTIGS, COPIES, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM, STEPS};
 use thresh_reads::{ReadFiles, Stamp, is_pipe};
 use thresh_version::VERSION;
 
@@ -39,10 +39,10 @@ pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>>
     give_up(job, |found| step.is_none() || found["step"] != json!(step), own)?;
     // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
     let may_be_own = |id| if out::is_serving(&job.assembly.out, id) { job.cluster.serve } else { own == Some(id) };
-    let parts = job.cluster.parts.then_some(MANIFEST);
+    let optional = job.cluster.parts.then_some(MANIFEST).into_iter().chain(job.cluster.steps.then_some(STEPS));
     let (small_files, inputs) = match &job.task {
         Task::Assemble => {
-            return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), may_be_own);
+            return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(optional), may_be_own);
         }
         Task::Evaluate(spec) => {
             ([[COPIES, SPECTRUM], thresh_report::EVALUATION_FILES].concat(), spec.assemblies.clone())
@@ -59,7 +59,7 @@ pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>>
             || out::held(folder)?.is_none_or(|id| own == Some(id)),
         "{place} holds a finished evaluation, which is not replaced under --peers; choose another OUT"
     );
-    check(&job.assembly, files.into_iter().chain(small_files).chain(parts), &inputs, may_be_own)
+    check(&job.assembly, files.into_iter().chain(small_files).chain(optional), &inputs, may_be_own)
 }
 
 /// Notes that the name or the id of this command no longer vouches for the result in OUT, if that `is_meant`. The command may

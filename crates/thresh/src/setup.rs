@@ -66,6 +66,7 @@ pub fn configure(
         disk_room: None,
         gone,
         location: Location { host: host(job), rack: cluster.rack.clone() },
+        writes_steps: cluster.steps,
         request: output::request(job)?,
         inputs,
         input_warnings,

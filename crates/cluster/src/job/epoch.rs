@@ -28,6 +28,7 @@ pub(crate) struct EpochContext {
 impl EpochContext {
     /// The whole team must call this.
     pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
+        node.observe_steps(&team, &view);
         let updates = JobUpdates(node.job_update.clone());
         let member = Member::new(&node.config, team, (view, &updates), &node.store, node.attempts.load(Relaxed))?;
         let [caller, prober] = [(); 2].map(|()| node.rpc.unconnected());

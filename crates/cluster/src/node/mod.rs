@@ -26,7 +26,7 @@ use crate::control::raft::RaftNode;
 use crate::copier::Copier;
 use crate::epochs::{Epochs, PendingLinks};
 use crate::greeting::Greeting;
-use crate::job::context::{NodeContext, RunStats};
+use crate::job::context::{NodeContext, RunStats, StepLog};
 use crate::lookups::Lookups;
 use crate::out;
 use crate::platform::Platform;
@@ -108,7 +108,7 @@ impl Node {
             query_index: Mutex::default(),
             publication: Mutex::default(),
             first_out: Default::default(),
-            run_stats: Mutex::new(RunStats::new()),
+            run_stats: Mutex::new(RunStats::new(StepLog::new(config.threads, platform.core_times))),
             leader_messages: Arc::default(),
         });
         let raft = Arc::new(RaftNode::new(VoterId { node: config.node, incarnation }, rpc.clone()));

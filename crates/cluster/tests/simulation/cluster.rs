@@ -261,6 +261,7 @@ impl Cluster {
         let neighbours = (0..hosts.len()).filter(|&node| hosts[node] == hosts[port]).collect();
         let platform = Platform {
             link_readers: None,
+            core_times: || None,
             stamper: crate::workload::FIXED_STAMP,
             network: Arc::new(Dialler(self.network.clone(), port, neighbours)),
             disk: Arc::new(disk),

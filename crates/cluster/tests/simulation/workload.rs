@@ -290,6 +290,7 @@ impl Workload {
             threads: self.threads,
             memory: if self.has_unequal_memory { UNEQUAL_MEMORY[incarnation as usize % 3] } else { self.memory },
             send_budget: self.send_budget,
+            writes_steps: false,
             force: false,
             forfeited: None,
             published: None,

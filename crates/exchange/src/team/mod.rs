@@ -30,7 +30,7 @@ use crate::outgoing::Outgoing;
 use crate::steps::Steps;
 use crate::switch::Switch;
 use crate::writer::Writer;
-use crate::{Connection, Gauges, Inflow, Interrupted, Result, Scheduler, Setup, Shares};
+use crate::{Connection, Gauges, Inflow, Interrupted, Result, Scheduler, Setup, Shares, Step};
 
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
@@ -149,6 +149,11 @@ impl Team {
     /// Where this team's traffic is counted.
     pub fn gauges(&self) -> &Gauges {
         &self.switch.gauges
+    }
+
+    /// Has `observer` called on the program's thread at the end of each step. A team has only one.
+    pub fn observe_steps(&self, observer: impl Fn(Step) + Send + Sync + 'static) {
+        assert!(self.steps.observer.set(Box::new(observer)).is_ok(), "a team has only one observer");
     }
 
     /// The time that this node has spent at barriers.
@@ -282,9 +287,11 @@ impl Team {
     }
 
     fn wait_at_barrier<T>(&self, future: impl Future<Output = T>) -> Result<T> {
-        let start = Instant::now();
+        let is_observed = self.steps.observer.get().is_some();
+        let processor_time = || if is_observed { self.scheduler.processor_time() } else { Duration::ZERO };
+        let (start, used) = (Instant::now(), processor_time());
         let result = self.wait(future);
-        self.steps.add_time_at_barrier(start.elapsed());
+        self.steps.add_time_at_barrier(start.elapsed(), processor_time().saturating_sub(used));
         result
     }
 
@@ -299,8 +306,8 @@ impl Team {
     }
 
     #[track_caller]
-    pub(crate) fn end_step(&self, kind: &str) {
-        self.steps.end(kind, self.rank(), self.gauges(), &*self.scheduler);
+    pub(crate) fn end_step(&self, kind: &'static str) {
+        self.steps.end(kind, self.rank());
     }
 
     pub(crate) fn send_value(&self, peer: usize, step: u32, encoded: &[u8]) {

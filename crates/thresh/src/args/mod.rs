@@ -246,6 +246,12 @@ pub struct Cluster {
     #[arg(long)]
     pub parts: bool,
 
+    // It shows which node was slow in which step. It is off because the file takes 6 MB for 240 hosts, and run.json has
+    // its sums. Turn it on to study a job's speed. See journal/where-the-time-went.md.
+    /// Write the time that each node spent on each step into steps.tsv
+    #[arg(long)]
+    pub steps: bool,
+
     /// Fail after this long without progress, as when a host is missing
     #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = parse_seconds)]
     pub pause_limit: u64,

@@ -23,5 +23,6 @@ mod samples;
 mod summary;
 mod tables;
 mod thresholds;
+mod timing;
 mod trimming;
 mod usage;

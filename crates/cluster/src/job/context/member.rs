@@ -166,6 +166,7 @@ impl Member {
             && !self.view.lacks_second_rack(&self.fit_locations())
     }
 
+    #[track_caller]
     pub fn barrier(&self) -> Result<()> {
         self.team.all_reduce((), |(), ()| ())
     }

@@ -7,6 +7,7 @@ mod phases;
 mod publication;
 mod query_index;
 mod run_stats;
+mod step_log;
 
 pub(crate) use self::job_updates::JobUpdates;
 pub(crate) use self::member::Member;
@@ -15,3 +16,4 @@ pub(crate) use self::phases::Phases;
 pub(crate) use self::publication::{FileVersion, OutState, Outline, Publication, PublishedFile};
 pub(crate) use self::query_index::QueryIndex;
 pub(crate) use self::run_stats::{RunStats, resources_used};
+pub(crate) use self::step_log::StepLog;

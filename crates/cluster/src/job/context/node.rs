@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use thresh_exchange::{Gauges, Interrupted, Scheduler};
+use thresh_exchange::{Gauges, Interrupted, Scheduler, Team};
 use thresh_pool::Pool;
 use thresh_reads::Stamper;
 use tokio::sync::watch;
@@ -13,12 +13,14 @@ use tokio::sync::watch;
 use super::publication::{OutState, Publication};
 use super::query_index::QueryIndex;
 use super::run_stats::RunStats;
+use super::step_log::Counters;
 use crate::config::Config;
 use crate::control::manifest::ManifestFile;
 use crate::job::{IncomingCopies, LatestBacklog};
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::Response;
 use crate::protocol::messages::JobUpdate;
+use crate::protocol::view::{View, epoch_counter};
 use crate::provenance::ComparedFiles;
 use crate::rpc::RpcClient;
 use crate::source::Source;
@@ -66,6 +68,25 @@ impl NodeContext {
     /// As last heard from the leader.
     pub fn sources(&self) -> Arc<Vec<Source>> {
         self.job_update.borrow().sources.clone().unwrap_or_default()
+    }
+
+    /// Has what this node uses in each step of a new team noted. Nodes on one host do that only on request.
+    pub fn observe_steps(self: &Arc<Self>, team: &Team, view: &View) {
+        if !view.spans_hosts() && !self.config.writes_steps {
+            return;
+        }
+        self.run_stats.lock().steps.begin_epoch(epoch_counter(view.epoch));
+        let node = Arc::downgrade(self);
+        team.observe_steps(move |step| {
+            let Some(node) = node.upgrade() else { return };
+            let (sent, received) = node.traffic.bytes();
+            let counters = Counters {
+                processor: node.scheduler.processor_time(),
+                sent_bytes: sent + node.gauges.sent().1,
+                received_bytes: received + node.gauges.received(),
+            };
+            node.run_stats.lock().steps.note(step, counters);
+        });
     }
 
     /// Ends the present epoch, unless another is named, and gives the answer for a caller that has met this error. That

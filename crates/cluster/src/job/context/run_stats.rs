@@ -5,6 +5,7 @@ use std::time::Duration;
 use thresh_report::{NodeLoad, PhaseTime};
 use tokio::time::Instant;
 
+use super::StepLog;
 use crate::protocol::messages::Phase;
 
 /// Running totals of what a node has used. A phase has used the difference between those at its two ends.
@@ -23,14 +24,16 @@ pub(crate) struct RunStats {
     /// The totals when the last phase began.
     before: Usage,
     pub load: NodeLoad,
+    pub steps: StepLog,
 }
 
 impl RunStats {
-    pub fn new() -> Self {
-        Self { started: Instant::now(), phases: Vec::new(), before: Usage::default(), load: NodeLoad::default() }
+    pub fn new(steps: StepLog) -> Self {
+        Self { started: Instant::now(), phases: Vec::new(), before: Usage::default(), load: NodeLoad::default(), steps }
     }
 
     pub fn enter(&mut self, k: usize, phase: Phase, usage: Usage) {
+        self.steps.enter(phase);
         let start_seconds = self.end_phase(usage);
         self.phases.push(PhaseTime { phase: phase.to_string(), k, start_seconds, seconds: 0.0 });
     }

@@ -21,6 +21,8 @@ pub(super) struct SmallFiles<'a> {
     pub tables: Vec<(&'static str, String)>,
     /// Those of the reports, which only rank 0 has.
     pub reports: Vec<(&'static str, String)>,
+    /// That of the steps, which only rank 0 has and writes.
+    pub steps: Option<(&'static str, String)>,
     pub summary: Vec<String>,
     pub warnings: Vec<String>,
     pub provenance: &'a Provenance,
@@ -189,7 +191,7 @@ fn draft_small_files(
     small: &SmallFiles,
     reports: &[(String, String)],
 ) -> io::Result<Vec<Entry>> {
-    let tables = small.tables.iter().map(|(name, text)| (*name, text));
+    let tables = small.tables.iter().chain(&small.steps).map(|(name, text)| (*name, text));
     let written = tables
         .chain(reports.iter().map(|(name, text)| (name.as_str(), text)))
         .map(|(name, text)| drafts.write(name, text.as_bytes()));

@@ -80,6 +80,7 @@ impl Publisher<'_> {
         let small = SmallFiles {
             tables: vec![(SPECTRUM, spectrum_tsv(&measurements.spectrum))],
             reports: if team.rank() == 0 { render() } else { Vec::new() },
+            steps: self.recorder.steps_file(&run.job),
             summary: run.summary(),
             warnings: run.warnings,
             provenance: &reads.provenance,
@@ -100,12 +101,14 @@ impl Publisher<'_> {
         let folders = Folders::survey(&self.out, &drafts)?;
         let (manifest, ()) = self.write((&drafts, &folders), &texts, || Ok(()))?;
         let job = self.recorder.describe_job(reads)?;
+        let steps = self.recorder.steps_file(&job);
         let evaluation = Evaluation::new(job, names, comparison, config.input_warnings.clone());
         let render = || thresh_report::render_evaluation(&config.out, &evaluation, comparison);
         let spectrum = spectrum_tsv(&comparison.copies.spectrum(|_| true));
         let small = SmallFiles {
             tables: vec![(SPECTRUM, spectrum), (COPIES, comparison.copies.tsv(names.len()))],
             reports: if team.rank() == 0 { render() } else { Vec::new() },
+            steps,
             summary: evaluation.summary(),
             warnings: evaluation.warnings,
             provenance,

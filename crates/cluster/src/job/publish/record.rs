@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use thresh_assembly::{Finished, Lengths, mebibytes};
 use thresh_exchange::{Result, Team};
+use thresh_files::out::STEPS;
 use thresh_pool::Pool;
-use thresh_report::{Job, Measurements, NodeLoad, Run, Trimming};
+use thresh_report::{Job, Measurements, NodeLoad, NodeSteps, Run, Timing, Trace, Trimming};
 use tokio::time::Instant;
 
 use crate::SourceKind;
@@ -106,13 +107,17 @@ impl Recorder<'_> {
         let (team, spec) = (&*self.member.team, &self.config.spec);
         let before_barrier = Instant::now();
         self.member.barrier()?;
-        let own = postcard::to_stdvec(&self.own_load(before_barrier.elapsed())).expect("a load can be encoded");
-        let (loads, _) = team.exchange_light(vec![(0, own)])?;
-        let mut per_node: Vec<NodeLoad> =
-            loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
-        per_node.sort_by_key(|load| load.node);
+        let own = (self.own_load(before_barrier.elapsed()), self.own_steps());
+        let (mut figures, _) = team.exchange_light(vec![(0, postcard::to_stdvec(&own).expect("it is plain data"))])?;
+        figures.sort_by_key(|message| message.from);
+        let (per_node, mut steps): (Vec<NodeLoad>, Vec<NodeSteps>) = figures
+            .into_iter()
+            .map(|message| postcard::from_bytes::<(_, _)>(&message.bytes).expect("a member encoded it"))
+            .unzip();
+        steps.retain(|node| !node.steps.is_empty());
 
         let run_stats = self.phases.run_stats.lock();
+        let timing = (!steps.is_empty()).then(|| Timing::new(Trace::new(run_stats.steps.names(), steps)));
         Ok(Job {
             version: version().to_owned(),
             sources: self
@@ -134,7 +139,18 @@ impl Recorder<'_> {
             sent_bytes: sent_by_phase(&per_node),
             faults: self.updates.faults(),
             per_node,
+            timing,
         })
+    }
+
+    fn own_steps(&self) -> NodeSteps {
+        let (log, host) = (&self.phases.run_stats.lock().steps, self.config.location.host.clone());
+        NodeSteps { node: self.config.node, host, cores: log.cores(), steps: log.uses() }
+    }
+
+    /// The name and text of `steps.tsv`, if this member is to write it.
+    pub(super) fn steps_file(&self, job: &Job) -> Option<(&'static str, String)> {
+        job.timing.as_ref().filter(|_| self.config.writes_steps).map(|timing| (STEPS, timing.trace.tsv()))
     }
 
     fn own_load(&self, barrier: Duration) -> NodeLoad {

@@ -33,10 +33,12 @@ impl Publisher<'_> {
         let drafts = self.begin(k, reads);
         let folders = Folders::survey(&self.out, &drafts)?;
         let (manifest, ()) = self.write((&drafts, &folders), texts, || Ok(()))?;
-        let record = record(self.recorder.describe_job(reads)?);
+        let job = self.recorder.describe_job(reads)?;
+        let (steps, record) = (self.recorder.steps_file(&job), record(job));
         let small = SmallFiles {
             tables: vec![small_file],
             reports: Vec::from_iter((self.out.member.rank() == 0).then(|| (RUN, record.json()))),
+            steps,
             summary: record.summary(),
             warnings: record.warnings,
             provenance: &reads.provenance,

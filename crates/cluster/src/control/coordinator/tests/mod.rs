@@ -74,6 +74,7 @@ fn config() -> Config {
         threads: 1,
         memory: 0,
         send_budget: 0,
+        writes_steps: false,
         force: false,
         forfeited: None,
         published: None,
