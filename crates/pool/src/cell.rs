@@ -1,4 +1,7 @@
 //! One value that stays in memory while the pool has room for it, and is on disk otherwise.
+//!
+//! A value that has a far smaller [packed](Spill::IS_PACKED) form is kept in that while the pool is spilling, and is unpacked for
+//! each use. If that form has to go to disk too, it stays as it is there, and an update keeps only what has changed since.
 
 use std::borrow::Cow;
 use std::io;
@@ -14,15 +17,23 @@ use crate::file::Extent;
 use crate::ledger::Origin;
 use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
+/// The most that is reserved for a value beyond what it holds.
+const MOST_SLACK_BYTES: usize = 16 << 10;
+/// A packed value is written anew once its changes take more than a byte for so many of it.
+const PACKED_PER_CHANGED_BYTE: usize = 3;
+
 /// A value that can be written to disk and read back by the same process.
 pub trait Spill: Sized + Send + Sync + 'static {
+    /// Whether [`Spill::to_bytes`] is so much smaller than the value that it is worth keeping in its place.
+    const IS_PACKED: bool = false;
+
     /// The memory that the value holds.
     fn heap_bytes(&self) -> usize;
 
     /// What is reserved for it. Cells are many and outlive the buffers around them, which leaves the allocator with pages that
-    /// are only partly in use.
+    /// are only partly in use. A large block shares few of its pages.
     fn reserved_bytes(&self) -> usize {
-        self.heap_bytes() + self.heap_bytes() / 4
+        self.heap_bytes() + (self.heap_bytes() / 4).min(MOST_SLACK_BYTES)
     }
 
     /// The form in which the value is written. This is called only when it has to go to disk.
@@ -34,6 +45,16 @@ pub trait Spill: Sized + Send + Sync + 'static {
     /// The same for bytes that are still on disk. A value that is plain memory can have them read into place.
     fn read(extent: &Extent) -> io::Result<Self> {
         Ok(Self::from_bytes(&extent.read()?))
+    }
+
+    /// What must be [applied](Spill::apply) to an earlier state of a packed value to give this one, if that can be said.
+    fn changes_since(&self, _earlier: &Self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Takes in what [`Spill::changes_since`] has given.
+    fn apply(&mut self, _changes: &[u8]) {
+        unreachable!("this value never gives changes");
     }
 }
 
@@ -58,7 +79,23 @@ impl<T: Pod + Send + Sync> Spill for Vec<T> {
 }
 
 /// A value that the pool may move to disk whenever no thread is using it. All of its methods fail only if the disk does.
-pub struct SpillCell<T>(Arc<Shared<T>>);
+pub struct SpillCell<T>(Arc<Shared<T>>, Option<Box<Packed>>);
+
+/// The packed form of a value, which is then in no other place.
+struct Packed {
+    earlier: SpillCell<Vec<u8>>,
+    /// What has changed since.
+    changes: Option<SpillCell<Vec<u8>>>,
+}
+
+impl Packed {
+    /// Gives the value, given its `earlier` bytes.
+    fn unpack<T: Spill>(&self, earlier: &[u8]) -> io::Result<T> {
+        let mut value = T::from_bytes(earlier);
+        self.changes.iter().try_for_each(|changes| changes.read().map(|changes| value.apply(&changes)))?;
+        Ok(value)
+    }
+}
 
 struct Shared<T> {
     pool: Arc<Pool>,
@@ -87,14 +124,23 @@ impl<T: Spill> SpillCell<T> {
     #[track_caller]
     pub fn with_priority(value: T, priority: Priority, pool: &Arc<Pool>) -> io::Result<Self> {
         assert!(priority < Priority::Working, "working memory cannot be spilled");
+        Self::of(value, priority, pool, Location::caller())
+    }
+
+    fn of(value: T, priority: Priority, pool: &Arc<Pool>, origin: Origin) -> io::Result<Self> {
         let state = Mutex::new(State { memory: None, disk: None, queue: None });
-        let mut cell = Self(Arc::new(Shared { pool: pool.clone(), priority, origin: Location::caller(), state }));
+        let mut cell = Self(Arc::new(Shared { pool: pool.clone(), priority, origin, state }), None);
         cell.put(value)?;
         Ok(cell)
     }
 
     /// Lends the value. If it is on disk it stays there, and also in the memory that it is read into, until that is wanted.
     pub fn read(&self) -> io::Result<Loaded<'_, T>> {
+        if let Some(packed) = &self.1 {
+            let value: T = packed.unpack(&packed.earlier.read()?)?;
+            let working = self.0.pool.reserve(value.heap_bytes())?;
+            return Ok(Loaded::new(Arc::new((value, working))));
+        }
         let extent = match &*self.0.state.lock() {
             State { memory: Some(value), .. } => return Ok(Loaded::new(value.clone())),
             State { disk, .. } => disk.clone().ok_or_else(lost)?,
@@ -112,6 +158,7 @@ impl<T: Spill> SpillCell<T> {
 
     /// Asks the disk for the value if it has been spilled, because it is about to be read.
     pub fn prefetch(&self) {
+        self.1.iter().for_each(|packed| packed.earlier.prefetch());
         if let Some(State { memory: None, disk: Some(extent), .. }) = self.0.state.try_lock().as_deref() {
             extent.prefetch();
         }
@@ -119,11 +166,38 @@ impl<T: Spill> SpillCell<T> {
 
     /// Changes the value, which is then in memory if the pool has room for its new size. After an error it is lost.
     pub fn update<R>(&mut self, change: impl FnOnce(&mut T) -> R) -> io::Result<R> {
+        if let Some(packed) = self.1.take_if(|packed| packed.earlier.0.state.lock().disk.is_some()) {
+            return self.update_beside(packed, change);
+        }
         let (mut value, reservation) = self.take()?;
         let result = change(&mut value);
         drop(reservation);
         self.put(value)?;
         Ok(result)
+    }
+
+    /// Changes a value whose packed form is on disk, and leaves that there unless much has changed.
+    fn update_beside<R>(&mut self, mut packed: Box<Packed>, change: impl FnOnce(&mut T) -> R) -> io::Result<R> {
+        let earlier = packed.earlier.read()?;
+        let mut value: T = packed.unpack(&earlier)?;
+        let working = self.0.pool.reserve(2 * value.heap_bytes())?;
+        let result = change(&mut value);
+        let changes = value.changes_since(&T::from_bytes(&earlier));
+        let changes = changes.filter(|changes| PACKED_PER_CHANGED_BYTE * changes.len() <= earlier.len());
+        drop((earlier, working, packed.changes.take()));
+        if let Some(changes) = changes {
+            packed.changes = Some(self.keep_bytes(changes)?);
+            self.1 = Some(packed);
+        } else {
+            drop(packed);
+            self.put(value)?;
+        }
+        Ok(result)
+    }
+
+    fn keep_bytes(&self, mut bytes: Vec<u8>) -> io::Result<SpillCell<Vec<u8>>> {
+        bytes.shrink_to_fit();
+        SpillCell::of(bytes, self.0.priority, &self.0.pool, self.0.origin)
     }
 
     /// Takes the value out of the pool's care.
@@ -132,6 +206,11 @@ impl<T: Spill> SpillCell<T> {
     }
 
     fn take(&mut self) -> io::Result<(T, Reservation)> {
+        if let Some(packed) = self.1.take() {
+            let value: T = packed.unpack(&packed.earlier.read()?)?;
+            drop(packed);
+            return self.0.pool.reserve(value.heap_bytes()).map(|working| (value, working));
+        }
         let mut state = self.0.state.lock();
         let (memory, disk) = (state.memory.take(), state.disk.take());
         drop(state);
@@ -144,7 +223,15 @@ impl<T: Spill> SpillCell<T> {
     fn put(&mut self, value: T) -> io::Result<()> {
         let Shared { pool, priority, origin, state } = &*self.0;
         let bytes = value.reserved_bytes();
-        let reservation = if bytes == 0 { Some(pool.count(0, *priority)) } else { pool.try_reserve(bytes, *priority) };
+        let reservation = match bytes {
+            0 => Some(pool.count(0, *priority)),
+            _ if T::IS_PACKED && pool.is_spilling() => None,
+            _ => pool.try_reserve(bytes, *priority),
+        };
+        if T::IS_PACKED && reservation.is_none() {
+            self.1 = Some(Box::new(Packed { earlier: self.keep_bytes(value.to_bytes().into_owned())?, changes: None }));
+            return Ok(());
+        }
         let Some(reservation) = reservation else {
             let extent = pool.spill(&value.to_bytes(), origin)?;
             state.lock().disk = Some(extent.into());

@@ -52,6 +52,12 @@ impl SpillFiles {
         self.first.iter().map(|file| file.written_bytes.load(Relaxed)).chain(further).sum()
     }
 
+    /// Whether any extent is in use.
+    pub fn hold_any(&self) -> bool {
+        self.first.iter().any(|file| file.extents.load(Relaxed) > 0)
+            || self.overflow.get().is_some_and(|it| it.hold_any())
+    }
+
     /// Gives the long free ranges back to the file system. That waits for the disk, so a thread of its own does it.
     pub fn trim(&self) {
         self.overflow.get().inspect(|it| it.trim());
@@ -79,6 +85,8 @@ struct SpillFile {
     file: OnceLock<File>,
     space: Mutex<Space>,
     written_bytes: AtomicU64,
+    /// Those that are in use.
+    extents: AtomicU64,
     /// The threads that are writing now.
     writers: AtomicU64,
 }
@@ -92,8 +100,8 @@ struct Space {
 
 impl SpillFile {
     fn new(dir: PathBuf) -> Arc<Self> {
-        let (file, space, written_bytes, writers) = Default::default();
-        Arc::new(Self { dir, file, space, written_bytes, writers })
+        let (file, space, written_bytes, extents, writers) = Default::default();
+        Arc::new(Self { dir, file, space, written_bytes, extents, writers })
     }
 
     fn write(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Extent> {
@@ -104,6 +112,7 @@ impl SpillFile {
             space.allocated_end = space.allocated_end.max(space.free.end);
             offset
         };
+        self.extents.fetch_add(1, Relaxed);
         // The extent exists before the write, so that a write that fails frees its range too.
         let extent =
             Extent { file: self.clone(), offset, len: bytes.len(), checksum: crc32fast::hash(bytes), account: None };
@@ -228,6 +237,7 @@ impl Extent {
 
 impl Drop for Extent {
     fn drop(&mut self) {
+        self.file.extents.fetch_sub(1, Relaxed);
         self.file.space.lock().free.free(self.offset, blocks_for(self.len));
     }
 }

@@ -7,7 +7,7 @@
 //! | Container | Use it for |
 //! |---|---|
 //! | [`Buckets`] | Records that many threads append, such as all that an exchange delivers, and that are then read once, one bucket at a time. |
-//! | [`SpillCell`] | One value that is kept between steps, such as the unitigs of one bucket, and is read or updated whole. |
+//! | [`SpillCell`] | One value that is kept between steps, such as the unitigs of one bucket, and is read or updated whole. It may have a packed form, which is tried before the disk. |
 //! | [`Cache`] | One value that can be computed again, such as an index. It is dropped instead of being written. |
 //!
 //! A stage therefore stays within the limit if it divides its data into buckets of about a megabyte or less, keeps
@@ -30,6 +30,7 @@ mod file;
 mod groups;
 mod heap;
 mod ledger;
+mod narrow;
 mod pages;
 mod pool;
 mod ranges;
@@ -39,5 +40,6 @@ pub use cache::Cache;
 pub use cell::{Loaded, Spill, SpillCell};
 pub use file::Extent;
 pub use heap::PageHeap;
+pub use narrow::{Narrow, change_items, pack_changed_items, pack_items, unpack_items};
 pub use pages::Pages;
 pub use pool::{Pool, Priority, Reservation, note_process_full};

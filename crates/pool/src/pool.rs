@@ -118,6 +118,11 @@ impl Pool {
         self.reserved_bytes() > self.limit / 2 || self.spilled_bytes() > 0
     }
 
+    /// Whether more than half of the pool is in use while some data is on disk. Any byte that is saved may then spare the disk work.
+    pub fn is_spilling(&self) -> bool {
+        self.reserved_bytes() > self.limit / 2 && self.files.hold_any()
+    }
+
     /// Says that most of what has been spilled and dropped will not be replaced. Its disk space is given back, and the system need
     /// no longer write what it has of it in the page cache.
     pub fn trim_spills(&self) {

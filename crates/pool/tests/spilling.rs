@@ -1,6 +1,6 @@
 //! The containers give back what they were given, and the pool keeps its limit, however little memory there is.
 
-use thresh_pool::{Buckets, Pool, Priority, SpillCell};
+use thresh_pool::{Buckets, Narrow, Pool, Priority, SpillCell};
 
 const KIB: usize = 1 << 10;
 
@@ -166,4 +166,21 @@ fn a_value_that_was_read_back_stays_until_an_equal_wants_its_room_and_is_not_wri
     assert!(pool.spilled_bytes() == 120 << 10 && pool.reserved_bytes() > 0, "once changed, it holds its place");
     drop(pool.reserve(100 * KIB).unwrap());
     assert_eq!(first.read().unwrap()[..2], [0, 1]);
+}
+
+#[test]
+fn a_value_is_packed_before_it_goes_to_disk_and_a_small_change_does_not_write_it_again() {
+    let (dir, mut expected) = (tempfile::tempdir().unwrap(), Vec::from_iter((0..50_000_u64).map(|it| it % 251)));
+    let pool = Pool::new(200 << 10, dir.path());
+    let mut cell = SpillCell::new(Narrow(expected.clone()), &pool).unwrap();
+    assert!(pool.spilled_bytes() == 0 && pool.reserved_bytes() < 80 << 10);
+    drop(pool.reserve(200 * KIB).unwrap());
+    let (packed, _full) = (pool.spilled_bytes(), pool.reserve(200 * KIB).unwrap());
+    for (step, most_written) in [(5000, packed + 1000), (999, packed + 2000), (1, 3 * packed), (777, 3 * packed)] {
+        let change = |numbers: &mut Vec<u64>| numbers.iter_mut().step_by(step).for_each(|it| *it += 1);
+        change(&mut expected);
+        cell.update(|numbers| change(numbers)).unwrap();
+        assert!(**cell.read().unwrap() == expected && pool.spilled_bytes() < most_written);
+    }
+    assert!(cell.into_inner().unwrap().0 == expected);
 }

@@ -45,6 +45,36 @@ pub(super) struct End {
     pub kinds: [u8; 2],
 }
 
+/// An [`Edge`] without padding.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct ListedEdge {
+    kmers: u64,
+    gc_bases: u64,
+    total: u64,
+    rarer: u64,
+    balanced: u32,
+    is_carried: u32,
+    far_id: EndId,
+    far_table: u64,
+}
+
+impl From<Edge> for ListedEdge {
+    #[inline]
+    fn from(Edge { path: Path { kmers, gc_bases, counts }, far }: Edge) -> Self {
+        let (Counts { total, rarer, balanced, is_carried }, far_table) = (counts, far.table.into());
+        Self { kmers, gc_bases, total, rarer, balanced, is_carried: is_carried.into(), far_id: far.id, far_table }
+    }
+}
+
+impl From<ListedEdge> for Edge {
+    #[inline]
+    fn from(ListedEdge { kmers, gc_bases, total, rarer, balanced, is_carried, far_id, far_table }: ListedEdge) -> Self {
+        let path = Path { kmers, gc_bases, counts: Counts { total, rarer, balanced, is_carried: is_carried != 0 } };
+        Self { path, far: Address { table: far_table as BucketId, id: far_id } }
+    }
+}
+
 impl End {
     #[inline]
     pub fn has(&self, flag: u8) -> bool {
@@ -58,9 +88,9 @@ impl End {
     }
 
     #[inline]
-    pub fn edge(&self, listed: &[Edge]) -> Edge {
+    pub fn edge(&self, listed: &[ListedEdge]) -> Edge {
         if self.kmers == 0 {
-            return listed[self.total as usize];
+            return listed[self.total as usize].into();
         }
         let (total, rarer, balanced) = (self.total.into(), self.rarer.into(), self.balanced.into());
         let counts = Counts { total, rarer, balanced, is_carried: self.has(CARRIED) };
@@ -72,12 +102,12 @@ impl End {
         Address { table: self.far_table, id: EndId { number: self.id.number ^ 1, ..self.id } }
     }
 
-    pub fn set_edge(&mut self, edge: Edge, listed: &mut Vec<Edge>) {
+    pub fn set_edge(&mut self, edge: Edge, listed: &mut Vec<ListedEdge>) {
         if self.kmers == 0 {
-            listed[self.total as usize] = edge;
+            listed[self.total as usize] = edge.into();
         } else {
             (self.kmers, self.total) = (0, listed.len() as u32);
-            listed.push(edge);
+            listed.push(edge.into());
         }
     }
 
@@ -109,7 +139,7 @@ impl End {
 
     /// Reads such a record, and also gives the junction.
     #[inline]
-    pub fn take<const W: usize>(words: &mut &[Word], listed: &mut Vec<Edge>) -> (Self, Kmer<W>) {
+    pub fn take<const W: usize>(words: &mut &[Word], listed: &mut Vec<ListedEdge>) -> (Self, Kmer<W>) {
         let ([head, wide, short], junction): ([u64; RECORD_WORDS], Kmer<W>) = Record::take(words);
         let (id, flags) = EndId::split(head);
         let mut end = Self {
@@ -126,7 +156,7 @@ impl End {
         };
         if end.kmers == 0 {
             end.total = listed.len() as u32;
-            listed.push(Edge { path: Compact::take(words).0, far: end.first_far() });
+            listed.push(Edge { path: Compact::take(words).0, far: end.first_far() }.into());
         }
         (end, junction)
     }

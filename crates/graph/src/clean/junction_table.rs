@@ -4,11 +4,12 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use thresh_dna::Kmer;
+use thresh_pool::{Spill, change_items, pack_changed_items, pack_items, unpack_items};
 use thresh_rules::pairs::DepthSurvey;
 use thresh_rules::{CAUTIOUS_PASSES, Coverage, EndKind, Rules};
 use thresh_shuffle::{Bucket, BucketId, Record, Word, sorted_by_hash};
 
-use super::end::{CYCLE, ENTERS, End, FIRST, GONE};
+use super::end::{CYCLE, ENTERS, End, FIRST, GONE, ListedEdge};
 use super::message::{Address, Edge, EndId, FarKind, KINDS, Verdict, code_of};
 use super::passage::{Offer, Passage};
 use crate::piece::{DELETED, SET_ASIDE};
@@ -22,7 +23,7 @@ pub(super) struct JunctionTable {
     /// The ends of a junction follow one another.
     pub ends: Vec<End>,
     /// The edges that are not in the entries of their ends.
-    edges: Vec<Edge>,
+    edges: Vec<ListedEdge>,
     /// The positions of the ends, in a hash table by their ids.
     slots: Vec<u32>,
     /// The positions of the ends whose unitigs some pass would remove. They may have changed since.
@@ -65,12 +66,16 @@ impl JunctionTable {
                 }
             }
         }
-        table.slots = vec![EMPTY_SLOT; 2 * table.ends.len()];
-        for at in 0..table.ends.len() {
-            let slot = table.probe(table.ends[at].id, |found| found == EMPTY_SLOT);
-            table.slots[slot] = at as u32;
+        (table.with_slots(), branches)
+    }
+
+    fn with_slots(mut self) -> Self {
+        self.slots = vec![EMPTY_SLOT; 2 * self.ends.len()];
+        for at in 0..self.ends.len() {
+            let slot = self.probe(self.ends[at].id, |found| found == EMPTY_SLOT);
+            self.slots[slot] = at as u32;
         }
-        (table, branches)
+        self
     }
 
     #[inline]
@@ -258,23 +263,39 @@ impl JunctionTable {
     }
 }
 
-/// On disk, the ends and the slots come first as they are in memory. The rest is encoded, and followed by the number of ends.
-impl thresh_pool::Spill for JunctionTable {
+/// The lists are packed, but for the slots, which are made again.
+impl Spill for JunctionTable {
+    const IS_PACKED: bool = true;
+
     fn heap_bytes(&self) -> usize {
-        let edges = self.edges.capacity() * size_of::<Edge>();
-        self.ends.heap_bytes() + self.slots.heap_bytes() + self.suspects.heap_bytes() + edges
+        self.ends.heap_bytes() + self.slots.heap_bytes() + self.suspects.heap_bytes() + self.edges.heap_bytes()
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {
-        let rest = postcard::to_stdvec(&(self.id, &self.edges, &self.suspects)).expect("plain data can be encoded");
-        [&self.ends.to_bytes()[..], &self.slots.to_bytes(), &rest, &self.ends.len().to_le_bytes()].concat().into()
+        let mut bytes = self.id.to_le_bytes().to_vec();
+        pack_items(&self.ends, &mut bytes);
+        pack_items(&self.edges, &mut bytes);
+        pack_items(&self.suspects, &mut bytes);
+        bytes.into()
     }
 
     fn from_bytes(bytes: &[u8]) -> Self {
-        let count = usize::from_le_bytes(*bytes.last_chunk().expect("a table ends with a number"));
-        let (ends, rest) = bytes.split_at(count * size_of::<End>());
-        let (slots, rest) = rest.split_at(2 * count * size_of::<u32>());
-        let (id, edges, suspects) = postcard::from_bytes(rest).expect("this process encoded it");
-        Self { id, ends: Vec::from_bytes(ends), edges, slots: Vec::from_bytes(slots), suspects }
+        let (id, mut rest) = bytes.split_first_chunk().expect("a table begins with its id");
+        let (ends, edges, suspects) = (unpack_items(&mut rest), unpack_items(&mut rest), unpack_items(&mut rest));
+        Self { id: BucketId::from_le_bytes(*id), ends, edges, slots: Vec::new(), suspects }.with_slots()
+    }
+
+    fn changes_since(&self, earlier: &Self) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        pack_changed_items(&self.ends, &earlier.ends, &mut bytes);
+        pack_changed_items(&self.edges, &earlier.edges, &mut bytes);
+        pack_items(&self.suspects, &mut bytes);
+        Some(bytes)
+    }
+
+    fn apply(&mut self, mut changes: &[u8]) {
+        change_items(&mut self.ends, &mut changes);
+        change_items(&mut self.edges, &mut changes);
+        self.suspects = unpack_items(&mut changes);
     }
 }

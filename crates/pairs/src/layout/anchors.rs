@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use thresh_graph::{Unitig, UnitigEnd, UnitigId};
-use thresh_pool::Loaded;
+use thresh_pool::{Loaded, Narrow};
 use thresh_rules::Coverage;
 use thresh_rules::pairs::{ConnectedEnd, Connection, PairRules, Role, Route, Verdict};
 
@@ -89,7 +89,7 @@ impl Anchor {
 pub(super) struct Connected<'a> {
     pub rules: &'a PairRules,
     pub ids: Range<UnitigId>,
-    pub anchors: Loaded<'a, Vec<Anchor>>,
+    pub anchors: Loaded<'a, Narrow<Anchor>>,
     /// The [`links`] of each end.
     pub links: Loaded<'a, EndLists>,
 }

@@ -5,7 +5,7 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Sequence, UnitigEnd, UnitigId};
-use thresh_pool::{Loaded, SpillCell};
+use thresh_pool::{Loaded, Narrow, SpillCell};
 use thresh_rules::pairs::{BothSides, Role, Verdict};
 use thresh_shuffle::{Inbox, Outbox, Record, Word, all_to_all};
 
@@ -22,7 +22,7 @@ const WORDS_PER_SOURCE: u64 = 16;
 pub(crate) struct Layout<'a> {
     /// The layout must be [renewed](Self::renew) after each further pass of extension.
     pub evidence: Evidence<'a>,
-    pub(super) anchors: Vec<SpillCell<Vec<Anchor>>>,
+    pub(super) anchors: Vec<SpillCell<Narrow<Anchor>>>,
     /// The [`links`] of each end.
     pub(super) links: Vec<SpillCell<EndLists>>,
     /// Empty until the [routes](super::routes) are found.
@@ -42,7 +42,7 @@ impl<'a> Layout<'a> {
             let ids = graph.ids().of_local_bucket(bucket);
             let mut anchors = Vec::with_capacity(ids.clone().count());
             anchors.extend(unitigs.iter().map(|unitig| Anchor::new(rules, unitig, &extensions)));
-            Ok((SpillCell::new(anchors, team.pool())?, SpillCell::new(EndLists::new(ids), team.pool())?))
+            Ok((SpillCell::new(Narrow(anchors), team.pool())?, SpillCell::new(EndLists::new(ids), team.pool())?))
         })?;
         let (anchors, links) = cells.into_iter().unzip();
         let mut layout = Self { evidence, anchors, links, routes: Vec::new(), updates: 0, judged: 0 };
@@ -65,7 +65,8 @@ impl<'a> Layout<'a> {
         let tasks = self.anchors.iter_mut().zip(&self.evidence.buckets).enumerate().collect();
         team.map(tasks, |(bucket, (anchors, extensions))| {
             let (ids, extensions) = (graph.ids().of_local_bucket(bucket), extensions.read()?);
-            Ok(anchors.update(|all| ids.zip(all).for_each(|(id, it)| it.note_final(rules, id, &extensions, update)))?)
+            Ok(anchors
+                .update(|all| ids.zip(&mut all.0).for_each(|(id, it)| it.note_final(rules, id, &extensions, update)))?)
         })?;
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Sequence, SequenceBuf, UnitigEnd};
-use thresh_pool::SpillCell;
+use thresh_pool::{Narrow, SpillCell};
 use thresh_rules::alternates::Origin;
 use thresh_rules::pairs::{ConnectedEnd, ROUTING_HOPS, Role, first_to_each};
 use thresh_shuffle::{Outbox, Record, Word, all_to_all};
@@ -16,7 +16,7 @@ use crate::evidence::{Evidence, extended};
 /// The joins of this node's unitigs. Each list has a cell for each of the graph's buckets on this node.
 pub(crate) struct Joins<'a> {
     pub(super) evidence: Evidence<'a>,
-    pub(super) anchors: Vec<SpillCell<Vec<Anchor>>>,
+    pub(super) anchors: Vec<SpillCell<Narrow<Anchor>>>,
     /// The [`Join`] that each end has offered, if any.
     pub(super) joins: Vec<SpillCell<EndLists>>,
 }

@@ -4,7 +4,7 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::{UnitigEnd, UnitigId};
-use thresh_pool::SpillCell;
+use thresh_pool::{Narrow, SpillCell};
 use thresh_rules::pairs::{ConnectedEnd, MOST_ANCHORS_BEHIND, Role, is_worth_extending_again};
 use thresh_shuffle::{Outbox, Record, RecordBuckets, RecordList, Word, all_to_all, together};
 
@@ -98,7 +98,7 @@ impl Layout<'_> {
                 let mut walker = walker(bucket);
                 open.iter().try_for_each(|&end| walker.walk_on(&steps, Walk::new(end), outbox))?;
                 ended.append(bucket, &walker.ended)?;
-                Ok((SpillCell::new(steps, team.pool())?, open.len() as u64))
+                Ok((SpillCell::new(Narrow(steps), team.pool())?, open.len() as u64))
             })?;
             let counts: Vec<_>;
             (steps, counts) = started.into_iter().unzip();

@@ -146,7 +146,7 @@ impl Joins<'_> {
             let flanks = flanks.as_ref().map(|lists| lists[bucket].read()).transpose()?;
             let flanks = Flanks::new(flanks.as_ref().map_or(&[], |records| records));
             let (mut labels, mut figures) = (Labelled::read_all(&labels).peekable(), Figures::default());
-            for (unitig, anchor) in graph.bucket(bucket)?.iter().zip(anchors) {
+            for (unitig, anchor) in graph.bucket(bucket)?.iter().zip(anchors.0) {
                 let (sides, is_written) = sides_of(rules, unitig, anchor, &circles, &extensions, &joins, &flanks);
                 let (checksum, label) = (unitig.sequence.checksum(), labels.next_if(|it| it.id == unitig.id));
                 let own = Figures {

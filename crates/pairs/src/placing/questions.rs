@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use thresh_dna::Instructions;
 use thresh_exchange::Result;
-use thresh_pool::{Pool, SpillCell};
+use thresh_pool::{Narrow, Pool, SpillCell};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
 use thresh_shuffle::{BucketId, Record, Word};
 
@@ -28,7 +28,7 @@ const MOST_SORTED_BITS: u32 = 16;
 const SPARE_BITS: u32 = 64 - FINGERPRINT_BITS;
 
 /// In the number of a question, this says that it was not sent, because it is about the same k-mer as the one before.
-const IS_REPEATED: u32 = 1 << 31;
+const IS_REPEATED: u32 = 2;
 
 /// Collects the questions of one task.
 #[derive(Default)]
@@ -36,9 +36,9 @@ pub(crate) struct Questions(Vec<Question>);
 
 /// What a task remembers until its answers have come.
 pub(super) struct Asked {
-    /// The numbers of the questions, in the order of the runs. A number is twice the place of a question among those of its
-    /// task, with the bit of its strand.
-    numbers: SpillCell<Vec<u32>>,
+    /// The numbers of the questions, in the order of the runs. A number is the place of a question among those of its task,
+    /// above [`IS_REPEATED`] and the bit of its strand.
+    numbers: SpillCell<Narrow<u32>>,
 }
 
 impl Questions {
@@ -85,7 +85,7 @@ impl Questions {
             let places = std::mem::replace(&mut first, end) as u32..end as u32;
             send(owner, QuestionRun { reply_to, places, keys: keys.len() as u32, first_high, low_bits, bits: &bits })?;
         }
-        Ok(Asked { numbers: SpillCell::new(numbers, pool)? })
+        Ok(Asked { numbers: SpillCell::new(Narrow(numbers), pool)? })
     }
 }
 
@@ -98,7 +98,7 @@ fn list_keys(all: &[Question], places: &mut [u32], keys: &mut Vec<u64>) {
     for place in places {
         let question = all[*place as usize];
         let is_repeated = std::mem::replace(&mut before, question.key()) == question.key();
-        *place = 2 * *place + u32::from(!question.is_lesser()) + u32::from(is_repeated) * IS_REPEATED;
+        *place = 4 * *place + u32::from(!question.is_lesser()) + u32::from(is_repeated) * IS_REPEATED;
         listed[count] = question.key() >> SPARE_BITS;
         count += usize::from(!is_repeated);
     }
@@ -142,8 +142,7 @@ impl Asked {
                     for &number in numbers {
                         keys += usize::from(number & IS_REPEATED == 0);
                         let is_reversed = (number % 2 == 1) & (by_key[keys] != ABSENT);
-                        words[(number & !IS_REPEATED) as usize / 2] =
-                            Position::word_reversed_if(by_key[keys], is_reversed);
+                        words[number as usize / 4] = Position::word_reversed_if(by_key[keys], is_reversed);
                     }
                 },
             );
