@@ -133,6 +133,11 @@ impl Buckets {
         self.buckets[bucket].content.lock().bytes
     }
 
+    /// The size of those that it has in memory.
+    pub fn resident_bytes(&self, bucket: usize) -> usize {
+        self.buckets[bucket].content.lock().chunks.iter().map(|chunk| chunk.len).sum()
+    }
+
     /// Appends whole records to a bucket.
     pub fn append(&self, bucket: usize, records: &[u8]) -> io::Result<()> {
         if records.is_empty() {
@@ -162,6 +167,15 @@ impl Buckets {
         Ok(())
     }
 
+    /// Writes whole records of a bucket to disk at once, because memory is better spent on other data.
+    pub fn append_on_disk(&self, bucket: usize, records: &[u8]) -> io::Result<()> {
+        let extent = self.spill(records)?;
+        let mut content = self.buckets[bucket].content.lock();
+        content.spilled.push(extent);
+        content.bytes += records.len();
+        Ok(())
+    }
+
     /// Appends records that do not fit in the last chunk. Gives `false` if the pool is full, unless it `may_spill`.
     fn append_elsewhere(
         &self,
@@ -176,12 +190,16 @@ impl Buckets {
             None => return Ok(false),
         }
         if !content.append(records) {
-            content.spilled.push(self.pool.spill(&[records, &vec![0; self.padding]].concat(), self.origin)?);
+            content.spilled.push(self.spill(records)?);
         }
         if !std::mem::replace(&mut content.is_registered, true) {
             self.pool.register(shared, Queue::of(self.priority));
         }
         Ok(true)
+    }
+
+    fn spill(&self, records: &[u8]) -> io::Result<Extent> {
+        self.pool.spill(&[records, &vec![0; self.padding]].concat(), self.origin)
     }
 
     fn next_chunk(&self, content: &Content, bytes: usize) -> Option<Chunk> {
@@ -346,8 +364,14 @@ impl Buckets {
 
     /// Prefetches the start of a later bucket. Bulk buckets are so large that each reads ahead within itself instead.
     fn read_ahead_of(&self, bucket: usize) {
-        let later = self.buckets.get(bucket + READ_AHEAD_BUCKETS).filter(|_| self.chunk_bytes.is_none());
-        let Some(content) = later.and_then(|later| later.content.try_lock()) else { return };
+        if self.chunk_bytes.is_none() {
+            self.prefetch(bucket + READ_AHEAD_BUCKETS);
+        }
+    }
+
+    /// Asks the disk for the start of a bucket, if there is one of that number, because it is about to be read.
+    pub fn prefetch(&self, bucket: usize) {
+        let Some(content) = self.buckets.get(bucket).and_then(|it| it.content.try_lock()) else { return };
         let mut bytes = 0;
         for extent in &content.spilled {
             extent.prefetch();

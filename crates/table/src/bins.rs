@@ -5,22 +5,37 @@
 //! At the usual coverage most records are repeats of others. A bin that has grown enough is therefore *due* for merging:
 //! a worker takes the records that it has in memory, merges the equal ones, and puts the result back. This changes no
 //! count, so it may be done at any time or never. The [`MergePolicy`] says whether it is worth the time.
+//!
+//! If the pool is nearly full all the same, workers empty the bins in turn, and write their records to disk as
+//! [differences](crate::differences). The more records a bin has by then, the more of them are like another. So the pool keeps only
+//! plain records, and a bin has twice its share of it when its turn comes.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
-use thresh_pool::{Buckets, Pool};
+use thresh_pool::{Buckets, Pool, Reservation};
 
+use crate::differences::decode;
 use crate::merge_policy::MergePolicy;
 use crate::message;
 use crate::plan::Plan;
-use crate::record::SLACK;
+use crate::record::{RecordSlice, SLACK};
 use crate::unsorted::Unsorted;
 
 /// A bin that grows to its expected size is due so many times on the way.
 const MERGES_PER_BIN: u64 = 3;
+
+/// Bins are coded while less than one part in so many of the pool is free.
+const POOL_PER_FREE_BYTE: u64 = 12;
+/// A bin is not worth coding if it has less than one part in so many of its expected size in memory, or less than a few disk blocks.
+const CODINGS_PER_BIN: u64 = 16;
+const LEAST_CODED_BYTES: u64 = 16 << 10;
+/// A bin that has more than one part in so many of the pool is not coded either, since that would take too much working memory.
+const POOL_PER_CODED_BYTE: u64 = 6;
+/// So many bins are tried before a worker goes back to its batches.
+const TURNS_AT_ONCE: usize = 8;
 
 /// The records that one owner has received for some shards.
 pub struct Bins {
@@ -31,6 +46,11 @@ pub struct Bins {
     /// If shards are sent in groups, the records that have yet to be sorted into the bins.
     unsorted: Option<Unsorted>,
     records: Buckets,
+    /// The code of further records of each bin.
+    coded: Buckets,
+    least_coded_bytes: usize,
+    /// Counts the turns to be coded, which the bins take in order.
+    turns: AtomicUsize,
     /// The state of each bin, or `None` once it has been counted.
     states: Vec<Mutex<Option<BinState>>>,
     pool: Arc<Pool>,
@@ -67,6 +87,9 @@ impl Bins {
             expected: RwLock::new((0..count).collect()),
             unsorted: Unsorted::new(plan, count, pool),
             records: Buckets::for_bulk(count, plan.shard_bytes, SLACK, pool),
+            coded: Buckets::for_bulk(count, plan.shard_bytes, SLACK, pool),
+            least_coded_bytes: (plan.shard_bytes / CODINGS_PER_BIN).max(LEAST_CODED_BYTES) as usize,
+            turns: AtomicUsize::new(0),
             states: (0..count).map(|bin| Mutex::new(Some(state(bin)))).collect(),
             pool: pool.clone(),
             received_bytes: AtomicU64::new(0),
@@ -149,14 +172,49 @@ impl Bins {
         merged.iter().try_for_each(|records| self.records.append(bin, records))
     }
 
+    /// If the pool is nearly full, removes the records that the next bin has in memory, and visits them as [`Self::take_due`] does.
+    /// Gives that bin, to which their code must be [added](Self::add_code), and working memory for growing lists of them.
+    pub(crate) fn take_to_code(&self, mut visit: impl FnMut(&[u8])) -> io::Result<Option<(usize, Vec<Reservation>)>> {
+        let limit = self.pool.limit();
+        if self.pool.reserved_bytes() <= limit - limit / POOL_PER_FREE_BYTE {
+            return Ok(None);
+        }
+        let expected = self.expected.read().clone();
+        let mut in_turn =
+            (0..expected.len().min(TURNS_AT_ONCE)).map(|_| expected[self.turns.fetch_add(1, Relaxed) % expected.len()]);
+        let sizes = self.least_coded_bytes..=(limit / POOL_PER_CODED_BYTE) as usize;
+        let Some(bin) = in_turn.find(|&bin| sizes.contains(&self.records.resident_bytes(bin))) else { return Ok(None) };
+        let working = self.records.take_resident(bin).into_iter().map(|chunk| {
+            visit(chunk.padded());
+            let bytes = chunk.records().len();
+            drop(chunk);
+            self.pool.reserve(bytes * 3 / 2)
+        });
+        Ok(Some((bin, working.collect::<io::Result<_>>()?)))
+    }
+
+    /// After an error the bins must be dropped.
+    pub(crate) fn add_code(&self, bin: usize, code: &[u8]) -> io::Result<()> {
+        // The bin is not locked during the write, since its records would wait for that.
+        self.coded.append_on_disk(bin, code)?;
+        self.lock(bin).map(drop)
+    }
+
     /// Closes a shard's bin, and visits its records in slices that end in [`SLACK`] further bytes. Each slice is freed
     /// after its visit. Returns the number of inserts that merging the bin has cost.
-    pub(crate) fn drain(&self, shard: u32, visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<usize> {
+    pub(crate) fn drain<const W: usize>(
+        &self,
+        shard: u32,
+        k: usize,
+        mut visit: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<usize> {
         self.due_bins.lock().clear();
         let bin = self.bin_of(shard)?;
         assert!(self.unsorted.as_ref().is_none_or(Unsorted::is_empty), "the bins have been flushed");
         let state = self.states[bin].lock().take().ok_or_else(|| already_counted(shard))?;
-        self.records.drain(bin, visit)?;
+        self.coded.prefetch(bin);
+        self.records.drain(bin, &mut visit)?;
+        self.coded.drain(bin, |padded| decode::<W, _>(RecordSlice { padded, k }, &mut visit))?;
         Ok(state.inserts)
     }
 

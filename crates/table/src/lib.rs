@@ -21,7 +21,7 @@
 //! |---|---|
 //! | Decide where each junction goes | `layout`, `sample`, `plan` and `split` |
 //! | Cut reads at the sender | `scan` finds the super-k-mers, and `cut` makes a `record` of each and packs them in a `message`. |
-//! | Receive them at the owner | `bins`, with their `merge_policy`. In the largest jobs, records first wait in `unsorted`. |
+//! | Receive them at the owner | `bins`, with their `merge_policy`. What does not fit goes to disk as `differences`. In the largest jobs, records first wait in `unsorted`. |
 //! | Count | `count` merges equal records, and `kmer_counter` counts their k-mers, long ones in `kmer_runs`. `tally` adds up the spectrum, and `quota` limits the memory. |
 //! | Look up | `shard`, through its `seed_index` |
 //! | Used by all of these | `hash_table`, and `weight`, which holds a count together with its strands |
@@ -31,6 +31,7 @@
 mod bins;
 mod count;
 mod cut;
+mod differences;
 mod hash_table;
 mod kmer_buckets;
 mod kmer_counter;

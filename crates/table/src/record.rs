@@ -170,6 +170,17 @@ impl<const W: usize> Record<W> {
         mask
     }
 
+    /// The bits of the bases in a record of so many k-mers.
+    #[inline(always)]
+    pub fn mask_of_bases(kmers: usize, k: usize) -> Self {
+        Self::mask(kmers, k).with_header(Header(0))
+    }
+
+    #[inline(always)]
+    pub fn of_words(words: [[u64; W]; 2]) -> Self {
+        Self(words)
+    }
+
     #[inline(always)]
     pub fn words(&self) -> &[u64] {
         self.0.as_flattened()
