@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use thresh_dna::{Kmer, base_of, with_width};
 use thresh_reads::InputError;
 
+use crate::description::Contents;
 use crate::key::{Key, write_letters};
 use crate::reader::{Block, Reader, Saved, Totals};
 
@@ -96,7 +97,8 @@ fn read_through<const W: usize>(
 }
 
 /// Prints each k-mer of the sequences in a file as it stands there, after the name of its sequence and its position from 1. One
-/// that was not saved has a count of 0, or is absent from all samples. Those with letters other than ACGT are left out.
+/// that was not saved has a count of 0, or is absent from all samples, unless `--min-samples` has left rows out. It then has a `?` for each
+/// sample. Those with letters other than ACGT are left out.
 pub fn dump_sequences<E: From<InputError> + From<io::Error>>(
     saved: &Saved,
     sequences: &Path,
@@ -180,7 +182,10 @@ impl<const W: usize> Lookups<W> {
                     text.push(b'\t');
                 }
                 write_letters(kmer, k, &mut text);
-                form.end_line(&values[place * words..][..words], &mut text);
+                match &values[place * words..][..words] {
+                    values if form.lacks_rows && values.iter().all(|&word| word == 0) => form.end_unknown(&mut text),
+                    values => form.end_line(values, &mut text),
+                }
             }
             text
         };
@@ -196,11 +201,19 @@ struct Form {
     k: usize,
     /// Only a matrix has any.
     samples: Option<usize>,
+    /// Whether a k-mer without a row may be in any number of samples. No row is then all zeros.
+    lacks_rows: bool,
 }
 
 impl Form {
     fn of(Saved { description, .. }: &Saved) -> Self {
-        Self { k: description.k, samples: Some(description.samples().len()).filter(|&samples| samples > 0) }
+        let lacks_rows = matches!(description.contents, Contents::Matrix { min_samples: 1.., .. });
+        Self { k: description.k, samples: Some(description.samples().len()).filter(|&samples| samples > 0), lacks_rows }
+    }
+
+    fn end_unknown(self, text: &mut Vec<u8>) {
+        text.push(b'\t');
+        text.extend(std::iter::repeat_n(b'?', self.samples.unwrap_or(1)).chain([b'\n']));
     }
 
     fn line_bytes(self) -> usize {

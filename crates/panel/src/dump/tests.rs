@@ -77,6 +77,19 @@ fn whatever_was_saved_is_printed() {
 }
 
 #[test]
+fn a_k_mer_that_a_filtered_matrix_has_no_row_for_is_not_called_absent() {
+    let (folder, asked) = (TempDir::new().unwrap(), "AAAAAAAAAAAAAACG");
+    let Contents::Matrix { samples, tables, .. } = plain::matrix(0..3) else { unreachable!() };
+    let records = Records::from([(asked.as_bytes()[..15].to_vec(), vec![0b011])]);
+    plain::save(folder.path(), 15, Contents::Matrix { min_samples: 1, samples, tables }, &records);
+    fs::write(folder.path().join("gene.fa"), format!(">gene\n{asked}\n")).unwrap();
+    let mut text = Vec::new();
+    dump_sequences::<Box<dyn Error>>(&Saved::at(folder.path()).unwrap(), &folder.path().join("gene.fa"), &mut text)
+        .unwrap();
+    assert_eq!(String::from_utf8(text).unwrap(), "gene\t1\tAAAAAAAAAAAAAAC\t110\ngene\t2\tAAAAAAAAAAAAACG\t???\n");
+}
+
+#[test]
 fn any_damage_is_an_error_that_names_the_folder() {
     for seed in 0..600 {
         let mut rng = Rng::with_seed(seed);
