@@ -178,9 +178,17 @@ def _lane(where: str, header: Row, row: Row) -> list[str] | None:
 
 def _is_meant_to_be_read(cell: str, heading: str, files: list[str]) -> bool:
     """Whether a cell of a further column names other reads than the row's files. Under a heading, FASTA is rather an assembly."""
-    real, *others = (os.path.realpath(os.path.expanduser(it)) for it in (cell, *files))
+    real, *others = map(_real_path, (cell, *files))
     has_reads = re.search(r"(?i)\.(f(ast)?q|bam|cram)(\.(gz|bz2|xz|zst))?$", cell) and os.path.isfile(real)
     return real not in others and bool(has_reads and not re.search(NOTES, heading) if heading else _is_path(cell))
+
+
+def _real_path(cell: str) -> str:
+    """A note may have letters that no path can have in this locale."""
+    try:
+        return os.path.realpath(os.path.expanduser(cell))
+    except UnicodeEncodeError:
+        return cell
 
 
 def _is_path(cell: str) -> bool:

@@ -4,6 +4,8 @@ import csv
 import io
 import os
 import random
+import subprocess
+import sys
 import tempfile
 import unittest
 from contextlib import suppress
@@ -117,6 +119,14 @@ class Sheets(unittest.TestCase):
                     read(f"sample,fastq_1,fastq_2,{heading}\na,1,2,{reads.name}\n")
             for heading, cell in [("raw_reads", reads.name), ("hifi_assembly", contigs.name), ("fastq_ftp", "host/a.fq.gz")]:
                 self.assertEqual(read(f"sample,fastq_1,fastq_2,{heading}\na,1,2,{cell}\n"), read(HEADER + "a,1,2\n"))
+
+    def test_a_note_may_have_letters_that_the_locale_lacks(self):
+        with tempfile.NamedTemporaryFile() as file:
+            file.write("sample,fastq_1,fastq_2,origin\na,1.fq,2.fq,Krak\u00f3w\n".encode())
+            file.flush()
+            program = f"import sheet; print(*sheet.read_sheet({file.name!r}))"
+            ascii_locale = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0", "PYTHONPATH": os.pathsep.join(sys.path)}
+            self.assertEqual(subprocess.check_output([sys.executable, "-B", "-c", program], env=os.environ | ascii_locale), b"a\n")
 
     def test_mistakes_are_named(self):
         for content, words in [

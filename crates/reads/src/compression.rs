@@ -69,9 +69,12 @@ pub fn is_ending_of_compression(ending: &str) -> bool {
     Codec::of_ending(ending) != Codec::Plain
 }
 
-/// Refuses a file without a byte if its name says that it is compressed. A compressor always writes some.
+/// Refuses a file without a byte if its name says that it is compressed. A compressor always writes some, so its download
+/// may have failed. But fastp leaves such a file if no read has lost its mate, and names it so.
 pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
-    let codec = match name.to_ascii_lowercase().rsplit_once('.') {
+    let name = name.rsplit('/').next().unwrap_or(name).to_ascii_lowercase();
+    let codec = match name.rsplit_once('.') {
+        Some((stem, _)) if ["unpaired", "orphan", "singleton"].iter().any(|word| stem.contains(word)) => return Ok(()),
         Some((_, "bam" | "ubam")) => return Err(AlignmentError::CutShort("BAM").into()),
         Some((_, "cram")) => return Err(AlignmentError::CutShort("CRAM").into()),
         Some((_, ending)) if is_ending_of_compression(ending) => Codec::of_ending(ending),
@@ -367,6 +370,12 @@ mod tests {
     }
 
     /// Members are empty, tiny, or end exactly where the buffer does, and the stream comes in pieces of any size.
+    #[test]
+    fn only_a_file_of_orphans_may_be_empty_though_it_is_named_like_a_compressed_one() {
+        let names = ["a_unpaired_2.fq.gz", "a.Singletons.fq.zst", "a_R2.fq.gz", "a_SE.fq.gz", "unpaired/a_R2.fq.gz"];
+        assert_eq!(names.map(|name| ensure_may_be_empty(name).is_ok()), [true, true, false, false, false]);
+    }
+
     #[test]
     fn a_window_on_gzip_shows_the_whole_text_wherever_its_members_end() {
         let mut rng = fastrand::Rng::with_seed(1);

@@ -17,6 +17,7 @@ pub(crate) fn name_in(header: &[u8]) -> &[u8] {
 /// Illumina's current software gives both mates the same name, and puts the mate's number in the comment after it.
 /// Older Illumina software and MGI's append `/1` and `/2`, the SRA toolkit `.1` and `.2`, and others `_1` or `_R1`. Index reads
 /// are numbered too, so the second mate may be 3 or 4. A UMI may follow `/1`, and so may a filter's flag, in which mates may differ.
+/// The SRA toolkit can also put `_forward` and `_reverse` before `/1` and `/2`, and some programs join Illumina's comment to the name with `_`.
 #[derive(Clone, Copy)]
 pub(crate) struct Template<'a>(&'a [u8], &'a [u8]);
 
@@ -32,7 +33,8 @@ impl<'a> Template<'a> {
     #[inline]
     pub fn of(name: &'a [u8]) -> Self {
         if let [shared @ .., b'/', b'1'..=b'4'] = name {
-            return Self(shared, b"");
+            let bare = shared.strip_suffix(b"_forward").or_else(|| shared.strip_suffix(b"_reverse"));
+            return Self(Self::without_comment(bare.unwrap_or(shared)), b"");
         } else if let Some(slash) = memchr::memrchr(b'/', name) {
             match name[slash + 1..] {
                 [b'1'..=b'4', b';', b'0' | b'1'] => return Self(&name[..slash], b""),
@@ -42,7 +44,15 @@ impl<'a> Template<'a> {
                 _ => {}
             }
         }
-        Self(Self::without_ending(name), b"")
+        Self(Self::without_ending(Self::without_comment(name)), b"")
+    }
+
+    #[inline]
+    fn without_comment(name: &[u8]) -> &[u8] {
+        match memchr::memrchr(b'_', name).map(|at| name.split_at(at)) {
+            Some((shared, [_, b'1'..=b'4', b':', b'N' | b'Y', b':', ..])) => shared,
+            _ => name,
+        }
     }
 
     #[inline]
@@ -101,6 +111,9 @@ mod tests {
             ["SRR1.#.1 x", "SRR1.#.3 x"],
             ["SRR1.#.2", "SRR1.#.4"],
             ["HS:1:12:#:20/1;1", "HS:1:12:#:20/2;0"],
+            ["M1:7:FC:1:1101:15:#_1:N:0:ACGT+TTGA", "M1:7:FC:1:1101:15:#_2:Y:0:ACGT+TTGA"],
+            ["M1:7:FC:1:1101:15:#_1:N:0:ACGT/1", "M1:7:FC:1:1101:15:#_2:N:0:ACGT/2"],
+            ["M1:7:FC:1:1101:15:#_forward/1", "M1:7:FC:1:1101:15:#_reverse/2"],
             ["read#_R1", "read#_R2"],
             ["read#.f", "read#.r"],
             ["read#-1", "read#-2"],

@@ -83,7 +83,7 @@ impl Writers {
         };
         let remedy = match status.code() {
             Some(CODE_OF_ENOUGH) => "Under `pipefail`, a pipeline fails if it ends in `head`; write that",
-            _ => "Run that again; if you know its output to be whole, write it",
+            _ => "Run that again; if it ends in `head` under `pipefail`, or you know its output to be whole, write it",
         };
         let complaint = format!(
             "the program that wrote to it, `{name}`, has failed ({status}), so it may be cut short. {remedy} as `(COMMAND || true)`"

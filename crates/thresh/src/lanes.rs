@@ -207,8 +207,12 @@ pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<
         if doubled > 1 && 4 * doubled > names.len() {
             interleaved.push(path);
         }
-        let holders = names.into_iter().map(|name| *first_holders.entry(name).or_insert(path));
-        couples.extend(holders.filter(|&holder| holder != path).min().map(|holder| (holder, path)));
+        let holders = BTreeSet::from_iter(names).into_iter().map(|name| *first_holders.entry(name).or_insert(path));
+        let (own, others): (Vec<_>, Vec<_>) = holders.partition(|&holder| holder == path);
+        // One name in common may be that of the first four reads of an SRA run, too.
+        if others.len() > 1 || own.is_empty() {
+            couples.extend(others.into_iter().min().map(|holder| (holder, path)));
+        }
     }
     let others = |count: usize| if count > 1 { format!(", as do {} more", count - 1) } else { String::new() };
     let (taken, gain) = ("but are taken as single reads", "since pairs make contigs several times longer");
@@ -357,6 +361,19 @@ mod tests {
             let found = pair_by_name(lanes.as_flattened()).unwrap().lanes;
             assert_eq!(found, lanes.map(|[first, second]| Lane::Paired(first, second)));
         }
+    }
+
+    #[test]
+    fn orphans_among_the_first_reads_of_a_run_are_not_taken_for_overlooked_mates() {
+        let folder = tempfile::tempdir().unwrap();
+        let warnings = |reads: [[u32; 3]; 2]| {
+            let files = ["1U", "2U"].map(|name| folder.path().join(name));
+            for (file, reads) in files.iter().zip(reads) {
+                std::fs::write(file, reads.map(|read| format!(">SRR7.{read}\n{}\n", "A".repeat(50))).concat()).unwrap();
+            }
+            overlooked_mates(files.iter().map(PathBuf::as_path)).len()
+        };
+        assert_eq!([[[2, 60, 120], [4, 61, 121]], [[2, 60, 120], [2, 60, 121]]].map(warnings), [0, 1]);
     }
 
     #[test]
