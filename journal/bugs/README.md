@@ -519,6 +519,7 @@ not in this repository, since the tests have taken their place.
 - [Reads that an access list closed to the group got open results](reads-closed-by-an-access-list-get-open-results.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
 - [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)
+- [The reads of a host that had left were passed over when the result was lost](reads-of-a-departed-host-are-passed-over.md)
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
 - [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
 - [A panic that recurs asked for a retry](recurring-panic-asks-for-a-retry.md)

@@ -262,9 +262,16 @@ impl Follower {
     }
 
     /// If this node is joining a job, leaves its folder to the batches of any other.
+    ///
+    /// Those of a job that has succeeded are not needed, unless it had a stream and this is its very command. A new job can then begin only
+    /// because the result has gone, and nothing tells whether that was moved or lost.
     fn keep_other_batches(&self, joined: &JobManifest, finished_jobs: &[u64]) {
         let earlier_job = self.manifest.inspect(|it| it.job);
-        if earlier_job.is_some_and(|job| job == joined.job || finished_jobs.contains(&job)) {
+        let may_lack_result = || {
+            self.manifest.inspect(|it| it.has_stream() && !self.config.force && self.config.is_restart_of(it))
+                == Some(true)
+        };
+        if earlier_job.is_some_and(|job| job == joined.job || finished_jobs.contains(&job) && !may_lack_result()) {
             return;
         }
         let (held, earlier) = (self.store.sources(), self.manifest.latest());

@@ -43,6 +43,10 @@ impl Cleanup {
             let Some(found) = self.read(&folder)? else { continue };
             let Ok(_lock) = self.lock_task(state, &folder) else { continue };
             ends.extend(found.is_spent().then(|| (folder.clone(), found.record.clone())));
+            // The user may be running their command again because the result is lost.
+            if found.record.is_replaced && found.has_batches && found.has_stream() && found.record.command.is_none() {
+                name_kept_reads(&folder, &found, None);
+            }
             self.give_up(&folder, found)?;
         }
         // The record of a job's end can go once a later one has taken it over.
@@ -272,21 +276,28 @@ pub(super) fn spend(record: &mut Record, job: u64, identity: &Identity) {
 /// Notes that a folder stays only for its reads, and says so. If this very command has begun its job, it now means another.
 pub(super) fn keep(folder: &NodeDir, found: Found, identity: &Identity) -> Result<()> {
     let command = found.record.command.filter(|&it| it != identity.command);
-    let record = Record { command, taken_up_by: None, is_replaced: true, ..found.record };
+    let record = Record { command, taken_up_by: None, is_replaced: true, ..found.record.clone() };
     if folder.record()?.as_ref() == Some(&record) {
         return Ok(());
     }
-    folder.write_record(&record)?;
+    folder.write_record(&record).map(|()| name_kept_reads(folder, &found, command))
+}
+
+/// `command` is the one that would resume their job.
+fn name_kept_reads(folder: &NodeDir, found: &Found, command: Option<u64>) {
     let other_way = match command {
         _ if found.manifests.is_empty() => ". Their job's manifest is lost".to_owned(),
         Some(_) => ", or run their job's command again".to_owned(),
+        None if found.record.launcher == Launcher::Peers => format!(
+            ", or give a new state folder to each host that keeps none, and resume their job with --state-dir {}",
+            found.path.display()
+        ),
         None => format!(", or resume their job with --state-dir {}", found.path.display()),
     };
     let place = folder.path().display();
     tracing::warn!(
         "{place} is kept, since its reads may be the only copy; remove it if they are not needed{other_way}"
     );
-    Ok(())
 }
 
 /// A CRAM file does not show that, since its reference may have gone.

@@ -337,6 +337,30 @@ fn a_host_that_returns_without_room_for_its_copy_keeps_the_reads_and_fails_no_jo
     assert!(log.contains("copy the results from host-1") && log.contains("is kept, since"), "{log}");
 }
 
+/// The host that stayed knows only that the job has succeeded, and nothing tells a lost result from one that was moved.
+#[test]
+fn the_reads_of_a_host_that_had_left_are_named_and_can_be_used_if_the_result_is_lost() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(2) }.run();
+    job.run_until(job.all(), Spot::COUNT);
+    job.kill([1]);
+    job.release_all();
+    job.ends_well();
+    job.take_exits();
+    fs::remove_dir_all(job.out(0)).unwrap();
+
+    job.start_all();
+    let folder = eventually("the reads are named", || {
+        let log = job.node(1).output();
+        Some(log.split_once("with --state-dir ")?.1.split_once('\n')?.0.to_owned())
+    });
+    job.kill(job.all());
+    fs::remove_dir_all(job.path(&job.state_dir(0))).unwrap();
+    job.named_folders.insert(1, folder);
+    job.start_all();
+    job.ends_well();
+    job.check_results();
+}
+
 /// The new parts have the names of the old ones, and are younger than the receipt that lists those.
 #[test]
 fn parts_are_published_again_if_somebody_has_removed_their_manifest() {
