@@ -25,7 +25,8 @@ pub struct Distant {
 impl Distant {
     /// Gives `None` unless there are enough of them to make the contigs again.
     pub(crate) fn find(team: &Team, rules: &PairRules, batches: &Batches, contigs: &Contigs) -> Result<Option<Self>> {
-        let index = ContigIndex::build(team, contigs, SeedRules::for_ordinary_pairs(rules), &Totals::default())?;
+        let totals = &Totals::default();
+        let index = ContigIndex::build(team, contigs, SeedRules::for_ordinary_pairs(rules), totals)?;
         let reads = 2 * batches.pairs_in(batches.numbers.len());
         let found = index.place(team, batches, batches.numbers, reads, |_, batch, placed| {
             let (mut counts, mut with_signs) = (DistantPairs::default(), Vec::new());

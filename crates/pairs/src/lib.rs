@@ -4,7 +4,7 @@
 //!
 //! | Stage | Step | Who does the work | What travels |
 //! |---|---|---|---|
-//! | `placing` | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 8 to 10 bytes for every third k-mer near an end of an anchor |
+//! | `placing` | `LazyIndex::get` | The owner of each k-mer's fingerprint | 7 to 9 bytes for every third k-mer near an end of an anchor |
 //! | | `PlacedReads::place` | The same owners | 4 bytes there and up to 8 back, for one or two k-mers of each read |
 //! | | `measure_inserts` | The owner of each anchor | 24 bytes for each mate that is shorter than k |
 //! | `evidence` | `Recruiter` | The node that holds each batch | About one read for each pair, to its anchor's owner |

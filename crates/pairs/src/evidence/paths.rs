@@ -47,13 +47,13 @@ impl Evidence<'_> {
             Ok(new)
         };
         if !store.is_under_churn() {
-            return self.find_paths::<W>(team, &*index.get::<W>(team)?, ends, extend);
+            return self.find_paths::<W>(team, &index.get::<W>(team)?, ends, extend);
         }
         let graph = self.setting.graph;
         let new = team.map(graph.buckets(), |bucket| extend(bucket, &graph.bucket(bucket)?, &self.buckets[bucket]))?;
         let part = |bucket: usize| Ok(new[bucket].read()?.as_flattened().to_vec());
         store.save(Passes::WithoutPaths(number), ends, new.len(), &part)?;
-        self.find_paths::<W>(team, &*index.get::<W>(team)?, ends, |bucket, _, _| Ok(new[bucket].clone()))
+        self.find_paths::<W>(team, &index.get::<W>(team)?, ends, |bucket, _, _| Ok(new[bucket].clone()))
     }
 
     /// Finds the paths of the extensions that another team has saved without them.
@@ -69,7 +69,7 @@ impl Evidence<'_> {
             send_to_owners(setting, read(part)?.as_chunks().0, outbox)
                 .map(|sent| setting.totals.restored_ends.went_in(sent))
         })?;
-        self.find_paths::<W>(team, &*index.get::<W>(team)?, ends, |bucket, _, _| {
+        self.find_paths::<W>(team, &index.get::<W>(team)?, ends, |bucket, _, _| {
             let mut new = Vec::new();
             inbox.take(bucket)?.copy_to(&mut new);
             setting.totals.restored_ends.came_out(NewExtension::read_all(&new).count());

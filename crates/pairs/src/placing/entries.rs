@@ -5,6 +5,7 @@ use thresh_exchange::Result;
 use thresh_graph::{Sequence, UnitigEnd};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
 
+use super::filter::{KEYS_AT_ONCE, KeyFilter};
 use super::fingerprints::Question;
 use super::homes::Homes;
 use super::kmers::ChosenKmers;
@@ -112,13 +113,22 @@ impl PackedEntry {
     }
 }
 
-/// Sends the entries of one task to their owners. It must be [finished](Self::finish).
-pub(super) struct Entries<'a, 'b, const W: usize> {
-    k: usize,
-    format: EntryFormat,
-    homes: &'a Homes,
+/// Which entries are sent, where to and in what form.
+#[derive(Clone, Copy)]
+pub(super) struct Routes<'a> {
+    pub format: EntryFormat,
+    pub homes: &'a Homes,
     /// The number of parts of each node, which each have a stream.
-    parts: usize,
+    pub parts: usize,
+    pub filter: Option<&'a KeyFilter>,
+}
+
+/// Sends the entries of one task to their owners. It must be [finished](Self::finish).
+pub(super) struct Entries<'a, 'b> {
+    k: usize,
+    /// [`ChosenKmers::take`] for that k.
+    take: fn(&mut ChosenKmers, &mut Vec<Question>),
+    routes: Routes<'a>,
     streams: &'a mut Streams<'b>,
     /// The k-mers that have not been sent yet, and their positions.
     kmers: ChosenKmers,
@@ -128,24 +138,14 @@ pub(super) struct Entries<'a, 'b, const W: usize> {
     sent: usize,
 }
 
-impl<'a, 'b, const W: usize> Entries<'a, 'b, W> {
+impl<'a, 'b> Entries<'a, 'b> {
     pub fn new(
         k: usize,
-        format: EntryFormat,
-        (homes, parts): (&'a Homes, usize),
+        take: fn(&mut ChosenKmers, &mut Vec<Question>),
+        routes: Routes<'a>,
         streams: &'a mut Streams<'b>,
     ) -> Self {
-        Self {
-            k,
-            format,
-            homes,
-            parts,
-            streams,
-            kmers: ChosenKmers::new(k),
-            positions: vec![],
-            questions: vec![],
-            sent: 0,
-        }
+        Self { k, take, routes, streams, kmers: ChosenKmers::new(k), positions: vec![], questions: vec![], sent: 0 }
     }
 
     /// Adds the indexed k-mers of a sequence that have a `position`, which is given the base at which one starts.
@@ -179,19 +179,35 @@ impl<'a, 'b, const W: usize> Entries<'a, 'b, W> {
     }
 
     fn send(&mut self) -> Result<()> {
-        self.kmers.take::<W>(&mut self.questions);
-        self.sent += self.questions.len();
-        let (format, homes, streams, sent) = (self.format, self.homes, &mut *self.streams, &mut self.sent);
-        let parts = self.parts;
-        let entries = self.questions.drain(..).zip(self.positions.drain(..));
+        let Self {
+            take,
+            routes: Routes { format, homes, parts, filter },
+            streams,
+            kmers,
+            positions,
+            questions,
+            sent,
+            ..
+        } = self;
+        take(kmers, questions);
         Instructions::best().run(
             #[inline(always)]
-            move || {
-                for (question, position) in entries {
-                    let Some(stream) = homes.builder_of(question.key(), parts) else {
-                        *sent -= 1;
-                        continue;
-                    };
+            || {
+                if let Some(filter) = filter {
+                    let mut kept = 0;
+                    for first in (0..questions.len()).step_by(KEYS_AT_ONCE) {
+                        let mut keys = [0; KEYS_AT_ONCE];
+                        keys.iter_mut().zip(&questions[first..]).for_each(|(key, question)| *key = question.key());
+                        for at in filter.passing(keys.into_iter().take(questions.len() - first)) {
+                            (questions[kept], positions[kept]) = (questions[first + at], positions[first + at]);
+                            kept += 1;
+                        }
+                    }
+                    questions.truncate(kept);
+                }
+                for (question, position) in questions.drain(..).zip(positions.drain(..)) {
+                    let Some(stream) = homes.builder_of(question.key(), *parts) else { continue };
+                    *sent += 1;
                     streams.send(
                         stream,
                         #[inline(always)]

@@ -2,59 +2,47 @@
 //!
 //! The key is a k-mer's [`fingerprint`], whose high bits choose the node, and there one of several [`Table`]s. Lookups are
 //! batched: one shuffle takes the [questions](super::questions) to the nodes, and a second takes the answers back to the
-//! task that asked. If the tables would not fit in memory, a node keeps its entries packed in [`Parts`], and answers in
-//! several passes, each with the questions for some of those.
+//! task that asked. If the tables would not fit in memory, it is a [`PackedIndex`].
 
 use std::cell::RefCell;
-use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_dna::Instructions;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{Contigs, IdRanges, Unitig, UnitigGraph};
+use thresh_graph::{Contigs, UnitigGraph};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::mate_pairs::SeedRules;
 use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position};
-use thresh_shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Staging, Word, all_to_all};
+use thresh_shuffle::{BucketId, BucketLayout, Inbox, Stage, all_to_all};
 
-use super::entries::{Entries, EntryFormat, least_keys, most_keys};
+use super::entries::{EntryFormat, Routes, least_keys, most_keys};
 use super::homes::{Homes, IndexMemo, Shape, Tables};
-use super::parts::{Collector, KeyFilter, Parts};
-use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
-use super::table::{Line, Table, look_up_all};
+use super::packed_index::{LEAST_PASS_BYTES, Lookup, PackedIndex};
+use super::questions::{Answers, Asked, Questions, answer};
+use super::source::Source;
+use super::table::Table;
 use crate::bits::BitReader;
-use crate::packed::{Streams, all_to_all_packed, send_packed};
+use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
 
-/// However small the pool is, the tables of one part may take this much, since a pass is a step of the whole team.
-const LEAST_PART_BYTES: u64 = 16 << 10;
-/// The tables of one part may take a byte for so many of the pool.
+/// The tables of one part may take a byte for so many of the pool. An index of several parts is packed.
 const POOL_PER_PART_BYTE: u64 = 3;
-/// A pass takes several parts if it then needs no more than a byte for so many. What it needs evicts other data at each lookup.
-const POOL_PER_PASS_BYTE: u64 = 8;
-
-/// Makes a table of the entries in a bucket, whose positions have so many bits.
-type MakeTable = fn(&RecordBuckets, usize, u32) -> Result<Table>;
 
 /// One node's part of the index.
-pub(crate) struct AnchorIndex {
+pub(crate) struct AnchorIndex<'a> {
+    source: Source<'a>,
+    built: Arc<Built>,
+}
+
+struct Built {
     homes: Arc<Homes>,
-    position_bits: u32,
     content: Content,
 }
 
-/// All nodes have the same kind, and as many parts.
+/// All nodes have the same kind.
 enum Content {
     Tables(Tables),
-    Packed {
-        parts: Parts,
-        make_table: MakeTable,
-        /// Those of all nodes.
-        entries: u64,
-        pass_bytes: u64,
-    },
+    Packed(PackedIndex),
 }
 
 /// How much the whole team asks of the index at one time. All nodes must have the same.
@@ -80,7 +68,7 @@ pub(crate) struct LazyIndex<'a> {
     pub(super) rules: &'a PairRules,
     pub(super) totals: &'a Totals,
     memo: &'a IndexMemo,
-    built: RefCell<Option<Rc<AnchorIndex>>>,
+    built: RefCell<Option<Arc<Built>>>,
 }
 
 impl<'a> LazyIndex<'a> {
@@ -89,9 +77,10 @@ impl<'a> LazyIndex<'a> {
     }
 
     /// The whole team must call this.
-    pub fn get<const W: usize>(&self, team: &Team) -> Result<Rc<AnchorIndex>> {
-        let index = self.built.take().map_or_else(|| AnchorIndex::build::<W>(team, self).map(Rc::new), Ok)?;
-        Ok(self.built.borrow_mut().insert(index).clone())
+    pub fn get<const W: usize>(&self, team: &Team) -> Result<AnchorIndex<'a>> {
+        let source = Source::anchors::<W>(self.graph, self.rules, self.totals);
+        let built = self.built.take().map_or_else(|| Built::new(team, source, self.memo).map(Arc::new), Ok)?;
+        Ok(AnchorIndex { source, built: self.built.borrow_mut().insert(built).clone() })
     }
 
     /// Drops the tables, those in the memo included.
@@ -101,77 +90,13 @@ impl<'a> LazyIndex<'a> {
     }
 }
 
-impl AnchorIndex {
-    /// Indexes the k-mers of the anchors on all nodes.
-    fn build<const W: usize>(team: &Team, &LazyIndex { graph, rules, totals, memo, .. }: &LazyIndex) -> Result<Self> {
-        let is_anchor = |unitig: &Unitig| rules.is_anchor(unitig.corrected(rules));
-        let entries = team.map(graph.buckets(), |bucket| {
-            let indexed = |anchor: Unitig| Position::indexed(anchor.coverage(rules.k).kmers) as usize;
-            Ok(graph.bucket(bucket)?.iter().filter(is_anchor).map(indexed).sum::<usize>())
-        })?;
-        Self::of_entries::<W>(
-            team,
-            graph.ids(),
-            rules.k,
-            entries.iter().sum(),
-            Table::of,
-            (totals, memo),
-            |bucket, entries| {
-                graph.bucket(bucket)?.iter().filter(is_anchor).try_for_each(|anchor| {
-                    let coverage = anchor.corrected(rules);
-                    let depth = rules.depth(coverage);
-                    entries.add(anchor.sequence, |at| {
-                        Position::new(anchor.id, depth, at as u64, coverage.kmers)
-                            .map(|it| it.with_alleles(coverage.has_alleles))
-                    })
-                })
-            },
-        )
-    }
-
-    /// Indexes the seeds that occur once in the contigs of all nodes.
-    pub fn of_contigs<const W: usize>(
-        team: &Team,
-        contigs: &Contigs,
-        seeds: &SeedRules,
-        totals: &Totals,
-    ) -> Result<Self> {
-        let bases = team.map((0..contigs.chunks()).collect(), |chunk| {
-            let mut bases = 0;
-            contigs.for_each(chunk, |_, contig| bases += contig.sequence.len()).map(|()| bases)
-        })?;
-        Self::of_entries::<W>(
-            team,
-            contigs.names(),
-            seeds.len,
-            bases.iter().sum::<usize>() / 3,
-            Table::of_unique,
-            (totals, &IndexMemo::default()),
-            |chunk, entries| {
-                contigs.try_for_each(chunk, |name, contig| {
-                    let position = seeds.positions(name, contig.sequence.len(), contig.total_count, contig.visits());
-                    contig
-                        .sequence
-                        .for_each_window(seeds.len, |start, window| entries.add(window, |at| position(start + at)))
-                })
-            },
-        )
-    }
-
-    /// Indexes the k-mers of sequences that have these `ids`. `add` adds those of one bucket, and this node has about `own_entries` in all.
-    fn of_entries<const W: usize>(
-        team: &Team,
-        ids: &IdRanges,
-        k: usize,
-        own_entries: usize,
-        make_table: MakeTable,
-        (totals, memo): (&Totals, &IndexMemo),
-        add: impl Fn(usize, &mut Entries<W>) -> Result<()> + Sync,
-    ) -> Result<Self> {
-        assert!(ids.total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
-        let position_bits = Position::bits(ids.total());
+impl Built {
+    /// Indexes the sequences of all nodes.
+    fn new(team: &Team, source: Source, memo: &IndexMemo) -> Result<Self> {
+        let (ids, position_bits) = (source.ids().total(), source.position_bits());
+        assert!(ids <= Position::MOST_UNITIGS, "the graph has too many unitigs");
         // All nodes must have the same tables and parts, whatever their memory.
-        let own = (own_entries as u64, team.pool().limit(), memo.inventory(team.rank()));
+        let own = (source.own_entries(team)?, team.pool().limit(), memo.inventory(team.rank()));
         let (all_entries, least_limit, kept) = team.all_reduce(own, |mut a, b| {
             b.2.into_iter().for_each(|(shape, tables)| a.2.entry(shape).or_default().extend(tables));
             (a.0 + b.0, a.1.min(b.1), a.2)
@@ -179,7 +104,7 @@ impl AnchorIndex {
         let shares = team.shares();
         let node_keys = most_keys(&least_keys(team.size(), |key| shares.rank_of(key)));
         let bytes = Table::ENTRY_BYTES * ((u128::from(all_entries) * u128::from(node_keys)) >> FINGERPRINT_BITS) as u64;
-        let part_bytes = (least_limit / POOL_PER_PART_BYTE).max(LEAST_PART_BYTES);
+        let part_bytes = (least_limit / POOL_PER_PART_BYTE).max(LEAST_PASS_BYTES);
         let parts = bytes.div_ceil(part_bytes).max(1);
         let tables = bytes.div_ceil(Table::USUAL_BYTES.min(part_bytes / 4));
         let tables = tables.max(Table::least_tables(node_keys, position_bits)).next_multiple_of(parts);
@@ -194,21 +119,11 @@ impl AnchorIndex {
             true => (least_keys(1, |_| 0), 0),
             false => (least_keys(team.size() * parts, |key| homes.run_of(key, parts)), team.rank() * parts),
         };
-        let format = EntryFormat::new(ids.total(), team.size() * parts, most_keys(&starts));
-        let buckets = Vec::from_iter(0..ids.local_buckets());
-        let send_entries = |bucket, streams: &mut Streams| {
-            let mut entries = Entries::new(k, format, (&homes, parts), streams);
-            add(bucket, &mut entries)?;
-            entries.finish().map(|sent| totals.indexed_kmers.went_in(sent))
-        };
+        let format = EntryFormat::new(ids, team.size() * parts, most_keys(&starts));
         if parts > 1 {
-            let collector = Arc::new(Collector::new(parts, team.pool())?);
-            send_packed(team, buckets, parts, send_entries, collector.clone())?;
-            let (parts, entries) = collector.finish(format, &starts[own..])?;
-            totals.indexed_kmers.came_out(entries);
-            let pass_bytes = (least_limit / POOL_PER_PASS_BYTE).max(LEAST_PART_BYTES);
-            let content = Content::Packed { parts, make_table, entries: all_entries, pass_bytes };
-            return Ok(Self { homes, position_bits, content });
+            let (least_keys, whole) = (starts[own..][..parts].to_vec(), Mutex::default());
+            let packed = PackedIndex { least_keys, format, entries: all_entries, least_pool: least_limit, whole };
+            return Ok(Self { homes, content: Content::Packed(packed) });
         }
 
         let (new, owners, least_key) = (homes.new_tables(team.rank()), homes.clone(), starts[own]);
@@ -216,8 +131,10 @@ impl AnchorIndex {
         (0..).zip(&new).for_each(|(place, &table)| places[table] = place);
         let entries = all_to_all_packed(
             team,
-            buckets,
-            send_entries,
+            source.buckets(),
+            |bucket, streams: &mut Streams| {
+                source.send(bucket, Routes { format, homes: &homes, parts, filter: None }, streams)
+            },
             new.len(),
             #[inline(always)]
             move |bits: &mut BitReader, stage: &mut Stage| {
@@ -225,20 +142,26 @@ impl AnchorIndex {
                 stage.append_short(places[owners.table_of(entry.key)] as usize, 2, |room| *room = entry.words())
             },
         )?;
-        totals.indexed_kmers.came_out(entries.words() / 2);
+        source.totals.indexed_kmers.came_out(entries.words() / 2);
         let built = team.map((0..new.len()).collect(), |table| {
-            Ok(SpillCell::with_priority(make_table(&entries, table, position_bits)?, Priority::Low, team.pool())?)
+            Ok(SpillCell::with_priority(source.table(&entries, table)?, Priority::Low, team.pool())?)
         })?;
         let tables = Tables::from_iter(kept.into_iter().chain(new.into_iter().zip(built.into_iter().map(Arc::new))));
         memo.keep(homes.shape.clone(), tables.clone());
-        Ok(Self { homes, position_bits, content: Content::Tables(tables) })
+        Ok(Self { homes, content: Content::Tables(tables) })
     }
+}
 
-    fn parts(&self) -> usize {
-        match &self.content {
-            Content::Tables(_) => 1,
-            Content::Packed { parts, .. } => parts.count(),
-        }
+impl<'a> AnchorIndex<'a> {
+    /// Indexes the seeds that occur once in the contigs of all nodes.
+    pub fn of_contigs<const W: usize>(
+        team: &Team,
+        contigs: &'a Contigs,
+        seeds: SeedRules,
+        totals: &'a Totals,
+    ) -> Result<Self> {
+        let source = Source::contigs::<W>(contigs, seeds, totals);
+        Ok(Self { source, built: Arc::new(Built::new(team, source, &IndexMemo::default())?) })
     }
 
     /// Runs a task for each item on this node, which asks about some k-mers. Gives what each task has returned, and the
@@ -251,7 +174,8 @@ impl AnchorIndex {
         ask: impl Fn(I, &mut Questions) -> Result<N> + Sync,
     ) -> Result<(Vec<N>, Replies)> {
         // A question or an answer takes about a word.
-        let parts = self.parts();
+        let Built { homes, content } = &*self.built;
+        let parts = if let Content::Packed(packed) = content { packed.least_keys.len() } else { 1 };
         let askers = BucketLayout::with_buckets(team, most_tasks).with_volume(team, words);
         let buckets_per_part = BucketLayout::for_words(team, words).buckets_per_node.div_ceil(parts);
         let owners = BucketLayout::with_buckets(team, buckets_per_part * parts).with_volume(team, words);
@@ -263,10 +187,10 @@ impl AnchorIndex {
                 let bucket = (team.rank() * most_tasks + task) % buckets_per_part;
                 let asked = questions.send(
                     team.pool(),
-                    self.homes.run_of(u64::MAX, parts) + 1,
-                    |key| self.homes.run_of(key, parts),
+                    homes.run_of(u64::MAX, parts) + 1,
+                    |key| homes.run_of(key, parts),
                     askers.bucket_id(team.rank(), task),
-                    |keys, run| outbox.send((self.homes.part_of(keys) * buckets_per_part + bucket) as BucketId, &run),
+                    |keys, run| outbox.send((homes.part_of(keys) * buckets_per_part + bucket) as BucketId, &run),
                 )?;
                 Ok((notes, Mutex::new(Some(asked))))
             })?;
@@ -274,94 +198,26 @@ impl AnchorIndex {
 
         // A question takes half a word.
         let team_questions = 2 * inbox.team_words();
-        let inboxes = match &self.content {
+        let inboxes = match content {
             Content::Tables(tables) => vec![self.answer_from_tables(team, tables, &inbox, askers)?],
-            &Content::Packed { entries, pass_bytes, .. } => {
-                // A question takes its own room and that in the filter, and may find an entry.
-                let found = entries.min(team_questions + entries / 50);
-                let bytes = (4 + KeyFilter::KEY_BYTES) * team_questions + Table::ENTRY_BYTES * found;
-                let passes = (bytes / team.size() as u64).div_ceil(pass_bytes).clamp(1, parts as u64) as usize;
-                let own = |pass: usize| pass * parts / passes..(pass + 1) * parts / passes;
-                (0..passes)
-                    .map(|pass| self.answer_from_parts(team, own(pass), &inbox, askers))
-                    .collect::<Result<_>>()?
+            Content::Packed(index) => {
+                Lookup { team, index, homes, source: self.source, questions: &inbox, askers }.run(team_questions)?
             }
         };
-        Ok((notes, Replies { team_questions, position_bits: self.position_bits, asked, inboxes }))
+        Ok((notes, Replies { team_questions, position_bits: self.source.position_bits(), asked, inboxes }))
     }
 
     fn answer_from_tables(&self, team: &Team, own: &Tables, questions: &Inbox, askers: BucketLayout) -> Result<Inbox> {
         let loaded = team.map(own.iter().collect(), |(&number, table)| Ok((number, table.read()?)))?;
-        let mut tables = vec![Table::EMPTY; self.homes.tables()];
+        let homes = &*self.built.homes;
+        let mut tables = vec![Table::EMPTY; homes.tables()];
         loaded.iter().for_each(|(number, table)| tables[*number] = table.lines());
         let (_, replies) = all_to_all(team, askers, questions.non_empty(), |bucket, outbox| {
-            questions.buckets().drain(bucket, |runs| self.answer(runs, &tables, outbox))
+            questions
+                .buckets()
+                .drain(bucket, |runs| answer(runs, (homes, &tables), self.source.position_bits(), outbox))
         })?;
         Ok(replies)
-    }
-
-    /// Answers the questions about some parts of a packed index.
-    fn answer_from_parts(&self, team: &Team, own: Range<usize>, inbox: &Inbox, askers: BucketLayout) -> Result<Inbox> {
-        let Content::Packed { parts, make_table, .. } = &self.content else { unreachable!("only that has parts") };
-        let share_of = |all: usize| own.start * all / parts.count()..own.end * all / parts.count();
-        let questions = team.map(share_of(inbox.buckets().count()).collect(), |bucket| inbox.take(bucket))?;
-        let keys = questions.iter().flat_map(|bucket| bucket.records()).map(|run: QuestionRun| run.keys as usize).sum();
-        let filter = KeyFilter::new(keys, team.pool())?;
-        team.map(questions.iter().collect(), |bucket| {
-            let mut keys = Vec::new();
-            Instructions::best().run(
-                #[inline(always)]
-                || {
-                    for runs in bucket.slices() {
-                        keys.clear();
-                        QuestionRun::read_all(runs).for_each(|run| run.unpack(&mut keys));
-                        filter.add_all(&keys);
-                    }
-                },
-            );
-            Ok(())
-        })?;
-
-        let tables_per_node = self.homes.shape.tables_per_share as usize;
-        let numbers = share_of(tables_per_node);
-        let first = team.rank() * tables_per_node + numbers.start;
-        let entries = Arc::new(RecordBuckets::new(numbers.len(), team.pool()));
-        if keys > 0 {
-            let staging = Staging::new(entries.clone());
-            parts.select(team, own.clone(), &filter, &staging, |key| self.homes.table_of(key) - first)?;
-        }
-        drop(filter);
-        let built = team.map((0..numbers.len()).collect(), |bucket| {
-            let table = make_table(&entries, bucket, self.position_bits)?;
-            Ok((team.pool().reserve(size_of_val(table.lines()))?, table))
-        })?;
-        let mut tables = vec![Table::EMPTY; self.homes.tables()];
-        tables[first..].iter_mut().zip(&built).for_each(|(lines, (_, table))| *lines = table.lines());
-        let (_, replies) = all_to_all(team, askers, questions, |bucket, outbox| {
-            bucket.slices().try_for_each(|runs| self.answer(runs, &tables, outbox))
-        })?;
-        Ok(replies)
-    }
-
-    /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
-    fn answer(&self, runs: &[Word], tables: &[&[Line]], outbox: &mut Outbox) -> Result<()> {
-        let (mut reply, mut words) = (Vec::new(), Vec::new());
-        Instructions::best().run(
-            #[inline(always)]
-            || {
-                for run in QuestionRun::read_all(runs) {
-                    run.unpack(&mut words);
-                }
-                look_up_all(&mut words, self.position_bits, |key| tables[self.homes.table_of(key)]);
-                let mut positions = &mut words[..];
-                for run in QuestionRun::read_all(runs) {
-                    let own = positions.split_off_mut(..run.keys as usize).expect("each key has its answer");
-                    ReplyRun::pack(own, self.position_bits, &mut reply);
-                    outbox.send(run.reply_to, &run.reply(&reply))?;
-                }
-                Ok(())
-            },
-        )
     }
 }
 

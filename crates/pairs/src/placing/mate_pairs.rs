@@ -43,15 +43,15 @@ impl Record<'_> for Placed {
 }
 
 /// The seeds that occur once in the contigs.
-pub(crate) struct ContigIndex {
-    index: AnchorIndex,
+pub(crate) struct ContigIndex<'a> {
+    index: AnchorIndex<'a>,
     seeds: SeedRules,
 }
 
-impl ContigIndex {
-    pub fn build(team: &Team, contigs: &Contigs, seeds: SeedRules, totals: &Totals) -> Result<Self> {
+impl<'a> ContigIndex<'a> {
+    pub fn build(team: &Team, contigs: &'a Contigs, seeds: SeedRules, totals: &'a Totals) -> Result<Self> {
         Ok(Self {
-            index: with_width!(seeds.len, W => AnchorIndex::of_contigs::<W>(team, contigs, &seeds, totals))?,
+            index: with_width!(seeds.len, W => AnchorIndex::of_contigs::<W>(team, contigs, seeds, totals))?,
             seeds,
         })
     }

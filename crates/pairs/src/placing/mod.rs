@@ -5,16 +5,19 @@
 //! that lie within one anchor give the sizes of the inserts.
 
 mod entries;
+mod filter;
 mod fingerprints;
 mod homes;
 mod index;
 mod inserts;
 mod kmers;
 mod mate_pairs;
+mod packed_index;
 mod parts;
 mod questions;
 mod reads;
 mod short_mates;
+mod source;
 mod syncmers;
 mod table;
 mod usable;

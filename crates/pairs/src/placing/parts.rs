@@ -1,8 +1,7 @@
-//! An index that is too large to be kept as tables.
+//! The entries that a node owns in a [packed index](super::packed_index).
 //!
-//! A node's keys are divided into a few *parts*, and the entries of each stay in the messages that they came in. Those take 7 or 8
-//! bytes for an entry, where a table takes 19. A lookup goes through the parts in turn. It notes the questions in a [`KeyFilter`], and
-//! makes tables of only the entries that pass, which are a quarter of them at the most.
+//! Its keys are divided into a few *parts*, and the entries of each stay in the messages that they came in. Those take 7 or 8
+//! bytes for an entry, where a table takes 19.
 
 use std::io;
 use std::ops::Range;
@@ -10,21 +9,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use thresh_dna::{Instructions, prefetch};
+use thresh_dna::Instructions;
 use thresh_exchange::{Result, Sink, Team};
 use thresh_pool::{Pool, Priority, Reservation, SpillCell};
-use thresh_rules::pairs::FINGERPRINT_BITS;
 use thresh_shuffle::{Record, Staging, Word};
 
 use super::entries::{EntryFormat, PackedEntry};
+use super::filter::{KEYS_AT_ONCE, KeyFilter};
 use super::table::Entry;
 use crate::bits::BitReader;
 use crate::packed::Tag;
 
 /// The least and the greatest size of a block of messages, which goes to disk and comes back as a whole.
 const BLOCK_BYTES: (u64, u64) = (4 << 10, 512 << 10);
-/// The number of entries whose words of the filter are fetched from memory together.
-const ENTRIES_AT_ONCE: usize = 64;
 
 /// Messages, each as its [`Tag`] and its words.
 type Block = SpillCell<Vec<Word>>;
@@ -96,10 +93,6 @@ impl Sink for Collector {
 }
 
 impl Parts {
-    pub fn count(&self) -> usize {
-        self.parts.len()
-    }
-
     /// Stages the entries of some parts that pass a filter, each for the bucket that `bucket_of` gives for its key.
     pub fn select(
         &self,
@@ -136,89 +129,22 @@ impl Parts {
         filter: &KeyFilter,
         mut visit: impl FnMut(Entry) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (format, mut group) = (self.format, [PackedEntry::default(); ENTRIES_AT_ONCE]);
+        let (format, mut group) = (self.format, [PackedEntry::default(); KEYS_AT_ONCE]);
         while !block.is_empty() {
             let Tag { bits, records, .. } = u64::take(&mut block).into();
             let mut reader = BitReader::new(block);
-            for first in (0..records).step_by(ENTRIES_AT_ONCE) {
-                let (group, mut passing) = (&mut group[..ENTRIES_AT_ONCE.min(records - first)], 0_u64);
+            for first in (0..records).step_by(KEYS_AT_ONCE) {
+                let group = &mut group[..KEYS_AT_ONCE.min(records - first)];
                 for entry in &mut *group {
                     *entry = format.take(&mut reader, least_key);
-                    filter.prefetch(entry.key);
                 }
-                for (at, entry) in group.iter().enumerate() {
-                    passing |= u64::from(filter.may_hold(entry.key)) << at;
-                }
-                while passing != 0 {
-                    visit(group[passing.trailing_zeros() as usize].unpack())?;
-                    passing &= passing - 1;
+                for at in filter.passing(group.iter().map(|entry| entry.key)) {
+                    visit(group[at].unpack())?;
                 }
             }
             assert_eq!(reader.position(), bits, "a message holds whole entries");
             block = &block[bits.div_ceil(64)..];
         }
         Ok(())
-    }
-}
-
-/// A Bloom filter, in which each key has two bits of one word. It lets about one in 60 other keys pass.
-pub(super) struct KeyFilter {
-    words: Vec<AtomicU64>,
-    _reservation: Reservation,
-}
-
-impl KeyFilter {
-    pub const KEY_BYTES: u64 = 2;
-
-    /// An empty filter with room for so many keys.
-    pub fn new(keys: usize, pool: &Arc<Pool>) -> io::Result<Self> {
-        let words = keys * Self::KEY_BYTES as usize / size_of::<u64>() + 1;
-        let _reservation = pool.reserve(words * size_of::<u64>())?;
-        Ok(Self { words: (0..words).map(|_| AtomicU64::new(0)).collect(), _reservation })
-    }
-
-    /// The word of a key, and its bits there.
-    #[inline(always)]
-    fn place_of(&self, key: u64) -> (&AtomicU64, u64) {
-        // The high bits of a key have chosen its node and its part, so the low ones are moved up.
-        let hash = (key >> (64 - FINGERPRINT_BITS)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let word = ((u128::from(hash) * self.words.len() as u128) >> 64) as usize;
-        (&self.words[word], 1 << ((hash >> 16) % 64) | 1 << ((hash >> 22) % 64))
-    }
-
-    #[inline(always)]
-    fn prefetch(&self, key: u64) {
-        prefetch(self.place_of(key).0);
-    }
-
-    pub fn add_all(&self, keys: &[u64]) {
-        for keys in keys.chunks(ENTRIES_AT_ONCE) {
-            keys.iter().for_each(|&key| self.prefetch(key));
-            keys.iter().map(|&key| self.place_of(key)).for_each(|(word, bits)| _ = word.fetch_or(bits, Relaxed));
-        }
-    }
-
-    #[inline(always)]
-    fn may_hold(&self, key: u64) -> bool {
-        let (word, bits) = self.place_of(key);
-        word.load(Relaxed) & bits == bits
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use thresh_dna::mix;
-
-    use super::*;
-
-    #[test]
-    fn a_filter_lets_all_of_its_keys_pass_and_few_others_of_the_same_part() {
-        let key = |number: u64| (5 << 56 | mix(number) >> 8) & !(u64::MAX >> FINGERPRINT_BITS);
-        for count in [0, 1, 100, 100_000] {
-            let filter = KeyFilter::new(count as usize, &Pool::unlimited()).unwrap();
-            filter.add_all(&Vec::from_iter((0..count).map(key)));
-            assert!((0..count).all(|number| filter.may_hold(key(number))));
-            assert!((count..count + 100_000).filter(|&number| filter.may_hold(key(number))).count() < 2500);
-        }
     }
 }

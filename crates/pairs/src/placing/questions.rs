@@ -16,10 +16,11 @@ use thresh_dna::Instructions;
 use thresh_exchange::Result;
 use thresh_pool::{Narrow, Pool, SpillCell};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
-use thresh_shuffle::{BucketId, Record, Word};
+use thresh_shuffle::{BucketId, Outbox, Record, Word};
 
 use super::fingerprints::Question;
-use super::table::ABSENT;
+use super::homes::Homes;
+use super::table::{ABSENT, Line, look_up_all};
 use crate::bits::{BitReader, for_each_set_bit, lowest, pack_all};
 
 /// Questions are sorted by at most so many bits, whose counts then stay in the cache.
@@ -149,6 +150,32 @@ impl Asked {
         }
         Ok(Positions::new(words))
     }
+}
+
+/// Replies to some runs of questions, given all tables by their numbers. Those that no question is about may be empty ones.
+pub(super) fn answer(
+    runs: &[Word],
+    (homes, tables): (&Homes, &[&[Line]]),
+    position_bits: u32,
+    outbox: &mut Outbox,
+) -> Result<()> {
+    let (mut reply, mut words) = (Vec::new(), Vec::new());
+    Instructions::best().run(
+        #[inline(always)]
+        || {
+            for run in QuestionRun::read_all(runs) {
+                run.unpack(&mut words);
+            }
+            look_up_all(&mut words, position_bits, |key| tables[homes.table_of(key)]);
+            let mut positions = &mut words[..];
+            for run in QuestionRun::read_all(runs) {
+                let own = positions.split_off_mut(..run.keys as usize).expect("each key has its answer");
+                ReplyRun::pack(own, position_bits, &mut reply);
+                outbox.send(run.reply_to, &run.reply(&reply))?;
+            }
+            Ok(())
+        },
+    )
 }
 
 /// The questions of one task to one node.
