@@ -1,6 +1,7 @@
 //! Packs lists of plain items whose numbers are mostly far smaller than their types allow.
 //!
 //! An item is seen as a row of 16-bit numbers. In each block of rows, a column takes only as many bits as its greatest number needs.
+//! A number with all bits set often stands for none, so one is added to a column that has any.
 
 use std::borrow::Cow;
 use std::ops::{Deref, DerefMut};
@@ -22,6 +23,8 @@ pub fn pack_items<T: Pod>(items: &[T], out: &mut Vec<u8>) {
         for column in 0..columns {
             let mut numbers = [0; BLOCK_ROWS];
             numbers.iter_mut().zip(block.chunks_exact(columns)).for_each(|(number, row)| *number = row[column]);
+            let added = u16::from(numbers.contains(&u16::MAX));
+            numbers.iter_mut().for_each(|number| *number = number.wrapping_add(added));
             let width = (u16::BITS - numbers.iter().fold(0, |all, number| all | number).leading_zeros()) as usize;
             // Eight numbers fill whole bytes.
             let mut bytes = [0; 2 * BLOCK_ROWS];
@@ -31,7 +34,7 @@ pub fn pack_items<T: Pod>(items: &[T], out: &mut Vec<u8>) {
                 let all = u128::from(high) << (4 * width) | u128::from(low);
                 bytes[at * width..][..16].copy_from_slice(&all.to_le_bytes());
             }
-            out.push(width as u8);
+            out.push((width as u8) << 1 | added as u8);
             out.extend_from_slice(&bytes);
             out.truncate(out.len() - bytes.len() + width * BLOCK_ROWS / 8);
         }
@@ -45,15 +48,15 @@ pub fn unpack_items<T: Pod>(bytes: &mut &[u8]) -> Vec<T> {
     let mut items = vec![T::zeroed(); u64::from_le_bytes(*count) as usize];
     for block in cast_slice_mut::<T, u16>(&mut items).chunks_mut(BLOCK_ROWS * columns) {
         for column in 0..columns {
-            let width = usize::from(rest[0]).min(u16::BITS as usize);
+            let (width, added) = (usize::from(rest[0] >> 1).min(u16::BITS as usize), u16::from(rest[0] & 1));
             let window: &[u8; WINDOW] = rest[1..].first_chunk().expect("the last column is followed by padding");
             rest = &rest[1 + width * BLOCK_ROWS / 8..];
-            if width == 0 {
+            if width == 0 && added == 0 {
                 continue;
             }
             for (bit, row) in (0..BLOCK_ROWS).map(|at| at * width).zip(block.chunks_exact_mut(columns)) {
                 let loaded = u32::from_le_bytes(*window[bit / 8..].first_chunk().expect("the window has room"));
-                row[column] = (loaded >> (bit % 8) & ((1 << width) - 1)) as u16;
+                row[column] = ((loaded >> (bit % 8) & ((1 << width) - 1)) as u16).wrapping_sub(added);
             }
         }
     }
@@ -145,10 +148,11 @@ mod tests {
         for (count, width) in
             [0_usize, 1, 31, 32, 33, 1000].into_iter().flat_map(|it| (0..=32).map(move |bits| (it, bits)))
         {
-            let mut item = || [rng.u32(..).unbounded_shr(32 - width), 0, rng.u32(..8)];
+            let mut item =
+                || [rng.u32(..).unbounded_shr(32 - width), u32::MAX << 16, rng.u32(..8).wrapping_sub(1) % (1 << 16)];
             let earlier = Narrow(Vec::from_iter((0..count).map(|_| item())));
             let bytes = earlier.to_bytes();
-            assert!(bytes.len() <= 80 + count.next_multiple_of(BLOCK_ROWS) * (width as usize + 5) / 8);
+            assert!(bytes.len() <= 80 + count.next_multiple_of(BLOCK_ROWS) * (width as usize + 6) / 8);
             let mut later = Narrow(earlier.to_vec());
             later.iter_mut().step_by(7).for_each(|it| *it = item());
             later.push(item());

@@ -14,7 +14,7 @@ use bytemuck::{cast, cast_slice};
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Inputs, Result, SharedTasks, Task, TaskKind, Team};
-use thresh_pool::{Priority, SpillCell};
+use thresh_pool::{Narrow, Priority, SpillCell};
 use thresh_reads::Batch;
 use thresh_rules::library::ReadLengths;
 use thresh_rules::pairs::{InsertSample, PairRules, Placement, Position, Room, needs_last_kmer};
@@ -85,9 +85,9 @@ pub(crate) struct PlacedReads {
 /// Where the pairs of one batch lie in the anchors.
 pub(crate) struct PlacedBatch {
     /// For each read, where those of its two k-mers start that were found.
-    starts: SpillCell<Vec<Starts>>,
+    starts: SpillCell<Narrow<Starts>>,
     /// The words of their positions, in the same order.
-    positions: SpillCell<Vec<u64>>,
+    positions: SpillCell<Narrow<u64>>,
     pairs: usize,
     /// The number of the positions.
     found: usize,
@@ -233,10 +233,10 @@ impl PlacedBlock {
 /// A batch between two rounds. `T` is what it keeps of some of its k-mers.
 struct Pending<T> {
     number: usize,
-    starts: SpillCell<Vec<Starts>>,
-    kmers: SpillCell<Vec<T>>,
+    starts: SpillCell<Narrow<Starts>>,
+    kmers: SpillCell<Narrow<T>>,
     /// See [`UsableReads::short_mates`].
-    short_mates: SpillCell<Vec<[u64; 2]>>,
+    short_mates: SpillCell<Narrow<[u64; 2]>>,
 }
 
 impl PlacedReads {
@@ -350,7 +350,7 @@ fn ask_last(
     answers: &mut Answers,
     questions: &mut Questions,
 ) -> Result<Pending<u64>> {
-    let (mut starts, mut last_kmers) = (batch.starts.into_inner()?, batch.kmers.into_inner()?);
+    let (mut starts, mut last_kmers) = (batch.starts.into_inner()?.0, batch.kmers.into_inner()?.0);
     let (mut positions, mut found, mut passed, mut asked) = (vec![0; starts.len()], 0, 0, 0);
     // Each list gets its next item whether that is due or not, and then counts it only if it is.
     for read in &mut starts {
@@ -377,17 +377,17 @@ fn ask_last(
 
 /// Keeps a list that is read once, and may as well go to disk before the index does.
 #[track_caller]
-fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result<SpillCell<Vec<T>>> {
-    SpillCell::with_priority(list, Priority::Low, team.pool())
+fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result<SpillCell<Narrow<T>>> {
+    SpillCell::with_priority(Narrow(list), Priority::Low, team.pool())
 }
 
 impl PlacedBatch {
     /// Takes the answers about the last k-mers, and measures the inserts.
     fn new(team: &Team, rules: &PairRules, batch: Pending<u64>, answers: &mut Answers) -> Result<Self> {
-        let (mut starts, mut firsts) = (batch.starts.into_inner()?, Positions::new(batch.kmers.into_inner()?));
+        let (mut starts, mut firsts) = (batch.starts.into_inner()?.0, Positions::new(batch.kmers.into_inner()?.0));
         let (mut positions, mut found, mut inserts) = (vec![0; 2 * starts.len()], 0, InsertSample::default());
         let (mut are_found, mut short_mates) = (Vec::with_capacity(starts.len()), Vec::new());
-        let mut seeds = batch.short_mates.into_inner()?.into_iter().peekable();
+        let mut seeds = batch.short_mates.into_inner()?.0.into_iter().peekable();
         PlacedBlock::for_each(
             &starts,
             #[inline(always)]
