@@ -148,6 +148,33 @@ impl Bins {
         self.received_bytes.load(Relaxed)
     }
 
+    /// The size of the records that a shard's bin holds.
+    pub fn bytes_of(&self, shard: u32) -> usize {
+        self.bin_of(shard).map_or(0, |bin| self.records.bytes(bin))
+    }
+
+    /// Copies the records of a shard that has all of them, so that another node can count it. Each chunk follows its length.
+    pub fn pack(&self, shard: u32) -> io::Result<Vec<u8>> {
+        let mut packed = Vec::with_capacity(self.bytes_of(shard) + self.bytes_of(shard) / 256 + 64);
+        self.records.scan(self.bin_of(shard)?, |padded| {
+            let records = &padded[..padded.len() - SLACK];
+            packed.extend_from_slice(&(records.len() as u32).to_le_bytes());
+            packed.extend_from_slice(records);
+        })?;
+        Ok(packed)
+    }
+
+    /// The bin of one shard that has been [packed](Self::pack).
+    pub fn unpack(plan: &Plan, shard: u32, mut packed: &[u8], pool: &Arc<Pool>) -> io::Result<Self> {
+        let bins = Self::new(plan, &[shard], pool);
+        while let Some((len, rest)) = packed.split_first_chunk() {
+            let (records, rest) = rest.split_at(u32::from_le_bytes(*len) as usize);
+            bins.records.append(0, records)?;
+            packed = rest;
+        }
+        Ok(bins)
+    }
+
     /// Removes the records that a due bin has in memory, and visits them in slices that end in [`SLACK`] further bytes.
     pub(crate) fn take_due(&self, mut visit: impl FnMut(&[u8])) -> io::Result<Option<Merging>> {
         let is_worthwhile = self.policy.lock().should_merge(self.records.is_memory_slow());

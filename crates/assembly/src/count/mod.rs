@@ -22,6 +22,7 @@ mod sample;
 mod saved;
 mod scatter;
 mod seal;
+mod sealing;
 mod table;
 mod tables;
 mod waves;

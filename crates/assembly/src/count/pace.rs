@@ -103,18 +103,12 @@ fn are_full(lanes: &[Lane], lengths: &[ReadLengths]) -> Vec<bool> {
     (0..lanes.len()).map(|lane| bases.get(lane).is_none_or(|&bases| bases >= least)).collect()
 }
 
-/// Sets the team's shares of hashes, given the inserts and the time of each shard that this node has just counted. The
-/// whole team must call this.
-pub(super) fn share_hashes(context: &Context, shards: Vec<(u64, Duration)>) -> Result<()> {
-    if !context.node.spans_hosts {
-        return Ok(());
-    }
-    let team = context.team;
-    if let Some(slots) = slots_at(&team.all_gather(counting_speed(shards, team.threads()))?) {
+/// Sets the team's shares of hashes, given the [`counting_speed`] of each node.
+pub(super) fn share_hashes(Context { team, .. }: &Context, speeds: &[Option<f64>]) {
+    if let Some(slots) = slots_at(speeds) {
         team.set_shares(&slots);
     }
     team.take_busy_time();
-    Ok(())
 }
 
 /// Gives fewer hashes to the nodes that have been busy for longer than most, and more again to those that have recovered. The whole
@@ -134,7 +128,7 @@ fn revised(shares: &Shares, busy: &[Duration]) -> Option<Vec<u8>> {
 }
 
 /// The inserts that a node makes in a second, judging by its median shard.
-fn counting_speed(shards: Vec<(u64, Duration)>, threads: usize) -> Option<f64> {
+pub(super) fn counting_speed(shards: Vec<(u64, Duration)>, threads: usize) -> Option<f64> {
     if shards.iter().map(|&(_, time)| time).sum::<Duration>() < TELLING_TIME * threads as u32 {
         return None;
     }

@@ -1,18 +1,14 @@
 //! One node's part of the k-mer table, and the order of the steps by which the team fills it.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_dna::with_width;
 use thresh_exchange::{Post, Result};
 use thresh_graph::{Compactor, Fragments};
 use thresh_rules::{Options, RoundSpec, Rules};
-use thresh_table::{Counter, Plan, Shard, Tally};
-use tokio::time::Instant;
+use thresh_table::{Plan, Shard, Tally};
 
 use super::inbox::Inbox;
 use super::input::Input;
@@ -21,7 +17,8 @@ use super::notes::Notes;
 use super::placement::{self, FULL_SHARE, InboxInventory, Inventory, ShardSource};
 use super::scatter::{self, Deliveries};
 use super::seal::{Sealed, Sealer};
-use super::waves::{Held, WAVE_OF_SHARD};
+use super::sealing::Sealing;
+use super::waves::WAVE_OF_SHARD;
 use super::{pace, sample, saved};
 use crate::context::Context;
 use crate::progress::Phase;
@@ -37,8 +34,8 @@ pub(crate) struct Table {
     /// They are of that plan, and are dropped with it.
     notes: Option<Arc<Notes>>,
     /// Each inbox, with those of its shards that have not been counted yet.
-    inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
-    sealed: BTreeMap<u32, Sealed>,
+    pub(super) inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
+    pub(super) sealed: BTreeMap<u32, Sealed>,
 }
 
 /// The result of counting, which is the same on every node.
@@ -153,14 +150,7 @@ impl Table {
         let inboxes: Vec<_> = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
         let binned = || inboxes.iter().map(|inbox| inbox.bins.bytes()).sum::<u64>();
         let (binned_before, sent_before) = (binned(), team.gauges().sent());
-        let sealing = Sealing::<W> {
-            context,
-            plan: &plan,
-            sealer,
-            table: Mutex::new(self),
-            timings: Mutex::default(),
-            is_scatter_over: AtomicBool::new(false),
-        };
+        let sealing = Sealing::<W>::new(context, &plan, sealer, self);
         let send_held = |post: &Post, held| sealing.seal_while_sending(post, held);
         let deliveries = Deliveries::agree(input, &plan, &inventories, &placement, &inboxes, &notes)?;
         let scattered = deliveries.map_or(Ok(()), |deliveries| {
@@ -170,12 +160,20 @@ impl Table {
         context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
         scattered?;
 
-        let timings = sealing.seal_the_rest()?;
+        let timings = sealing.seal_the_rest(shares.is_some())?;
         self.inboxes.clear();
         saved.iter_mut().try_for_each(|it| saved::save(it, &plan, &self.sealed))?;
         context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
-        pace::share_hashes(context, timings)?;
-        Ok(placement.into_iter().map(|(owner, _)| owner).collect())
+        let mut owners = Vec::from_iter(placement.into_iter().map(|(owner, _)| owner));
+        if context.node.spans_hosts {
+            let taken_over =
+                Vec::from_iter(self.sealed.keys().copied().filter(|&it| owners[it as usize] != team.rank()));
+            let own = (taken_over, pace::counting_speed(timings, team.threads()));
+            let (taken_over, speeds): (Vec<Vec<u32>>, Vec<_>) = team.all_gather(own)?.into_iter().unzip();
+            (0..).zip(taken_over).for_each(|(rank, shards)| shards.iter().for_each(|&it| owners[it as usize] = rank));
+            pace::share_hashes(context, &speeds);
+        }
+        Ok(owners)
     }
 
     /// Agrees on a plan, and gives what each node holds under it. If faults have left the nodes with different plans,
@@ -258,89 +256,5 @@ impl Table {
                 (all, balance.wrapping_add(more.1))
             })?;
         context.verify("the checksums of the tasks that were skipped or done twice", balance, 0).map(|()| all)
-    }
-}
-
-/// Counts the shards in a table's inboxes, on all of the node's threads.
-struct Sealing<'a, const W: usize> {
-    context: &'a Context<'a>,
-    plan: &'a Plan,
-    sealer: &'a Sealer<'a>,
-    table: Mutex<&'a mut Table>,
-    /// The inserts and the time of each shard so far.
-    timings: Mutex<Vec<(u64, Duration)>>,
-    is_scatter_over: AtomicBool,
-}
-
-impl<const W: usize> Sealing<'_, W> {
-    /// Sends the later waves, and counts the shards of each inbox as soon as it is complete.
-    fn seal_while_sending(&self, post: &Post, held: Held) -> Result<()> {
-        let (context, work) = (self.context, self.uncounted());
-        context.progress.expect(work.len());
-        held.send_while(
-            context,
-            post,
-            work.len(),
-            || self.tools(),
-            |tools, index| {
-                let (shard, inbox) = &work[index];
-                let is_over = async {
-                    tokio::select! { biased; () = post.finished() => true, _ = inbox.filled.wait() => false }
-                };
-                if context.team.wait(is_over)? {
-                    self.end_scatter(work.len() - index);
-                }
-                self.seal(tools, *shard, inbox)?;
-                if index + 1 < work.len() {
-                    context.progress.advance();
-                }
-                Ok(())
-            },
-        )
-    }
-
-    /// Counts the shards that are left after the scatter. Gives the timings of all.
-    fn seal_the_rest(self) -> Result<Vec<(u64, Duration)>> {
-        let work = self.uncounted();
-        // The last shard that was counted during the scatter is reported now, so that no node seems done before the phase begins.
-        let (unreported, progress) = (self.timings.lock().len().min(1), self.context.progress);
-        self.end_scatter(work.len() + unreported);
-        (0..unreported).for_each(|_| progress.advance());
-        let seal = |tools: &mut _, at: usize| self.seal(tools, work[at].0, &work[at].1).map(|()| progress.advance());
-        self.context.team.for_each(work.len(), || self.tools(), seal)?;
-        Ok(self.timings.into_inner())
-    }
-
-    /// Reports that only counting is left, of so many shards, unless that has been reported.
-    fn end_scatter(&self, shards: usize) {
-        if !self.is_scatter_over.swap(true, Relaxed) {
-            self.context.enter(self.plan.k(), Phase::COUNT);
-            self.context.progress.expect(shards);
-        }
-    }
-
-    /// The shards that have not been counted, inbox by inbox, and within each the heaviest first.
-    fn uncounted(&self) -> Vec<(u32, Arc<Inbox>)> {
-        let mut work = Vec::new();
-        for (shards, inbox) in &mut self.table.lock().inboxes {
-            shards.sort_by_key(|&shard| Reverse(self.plan.weight(shard)));
-            work.extend(shards.iter().map(|&shard| (shard, inbox.clone())));
-        }
-        work
-    }
-
-    fn tools(&self) -> (Counter<W>, Compactor<W>) {
-        (Counter::new(self.plan), Compactor::new(self.plan.k()))
-    }
-
-    fn seal(&self, tools: &mut (Counter<W>, Compactor<W>), shard: u32, inbox: &Inbox) -> Result<()> {
-        assert!(inbox.is_complete(), "every batch has reached the inbox");
-        // Counting takes the shard out of its bins, even if it fails.
-        self.table.lock().inboxes.iter_mut().for_each(|(shards, _)| shards.retain(|&other| other != shard));
-        let began = Instant::now();
-        let sealed = self.sealer.seal(tools, &inbox.bins, shard)?;
-        self.timings.lock().push((sealed.tally.inserts, began.elapsed()));
-        self.table.lock().sealed.insert(shard, sealed);
-        Ok(())
     }
 }
