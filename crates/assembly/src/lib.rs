@@ -70,7 +70,7 @@ pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role, Slot, save_val
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
-pub use crate::count::{CountedReads, KmerList, ServedShards, Tables};
+pub use crate::count::{CountedReads, KmerList, ServedShards, Tables, share_by_capacity};
 pub use crate::measure::{Lengths, lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;

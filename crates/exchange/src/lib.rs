@@ -62,7 +62,7 @@ pub use gauges::Gauges;
 pub use grid::{Grid, Routing};
 pub use scheduler::{Scheduler, Threads};
 pub use setup::Setup;
-pub use shares::Shares;
+pub use shares::{Capacity, Shares};
 pub use sink::{Message, Sink};
 pub use steps::Step;
 pub use sums::Sums;

@@ -3,6 +3,17 @@
 //! The range is cut into equal *slots*, and each node gets a run of as many slots as its share. The runs are in the
 //! order of the ranks, so data that is sorted by hash stays sorted from the first node to the last.
 
+use serde::{Deserialize, Serialize};
+
+/// What a node has to work with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Capacity {
+    /// The threads of its program.
+    pub threads: usize,
+    /// The size of its pool.
+    pub pool_bytes: u64,
+}
+
 /// Which node owns each hash. All nodes of a team have the same shares.
 #[derive(Debug)]
 pub struct Shares {

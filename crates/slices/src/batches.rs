@@ -57,30 +57,33 @@ impl NumberedChunk {
     }
 }
 
-/// Chooses owners so that all ranks save about equally many reads. `saved` has the eligible ranks and their reads.
+/// Chooses owners so that all ranks save about equally many reads for each of their `threads`. `saved` has the eligible ranks and their reads.
 ///
 /// A batch stays with the rank that read it as long as that rank has no more than its share, since most of its chunks
 /// then need not travel. The others go to the ranks that have the least, which need not be able to see the file.
 pub(crate) fn choose_owners(
     batches: &mut [CompleteBatch],
     saved: &mut BTreeMap<usize, u64>,
+    threads: &[usize],
     reads_in: impl Fn(&CompleteBatch) -> u64,
 ) {
-    let share = (saved.values().sum::<u64>() + batches.iter().map(&reads_in).sum::<u64>()) / saved.len() as u64;
+    let all_reads = saved.values().sum::<u64>() + batches.iter().map(&reads_in).sum::<u64>();
+    let all_threads: usize = saved.keys().map(|&rank| threads[rank]).sum();
+    let share = |rank: usize| all_reads * threads[rank] as u64 / all_threads as u64;
     let mut moved = Vec::new();
     for batch in batches {
         let reads = reads_in(batch);
         match saved.get_mut(&batch.owner) {
-            Some(so_far) if *so_far + reads / 2 <= share => *so_far += reads,
+            Some(so_far) if *so_far + reads / 2 <= share(batch.owner) => *so_far += reads,
             _ => moved.push((batch, reads)),
         }
     }
-    let mut least: BinaryHeap<_> = saved.iter().map(|(&rank, &reads)| Reverse((reads, rank))).collect();
+    let entry = |rank: usize, reads: u64| Reverse((reads * all_threads as u64 / threads[rank] as u64, rank));
+    let mut least: BinaryHeap<_> = saved.iter().map(|(&rank, &reads)| entry(rank, reads)).collect();
     for (batch, reads) in moved {
-        let Reverse((so_far, rank)) = least.pop().expect("some rank is eligible");
+        let Reverse((_, rank)) = least.pop().expect("some rank is eligible");
         batch.owner = rank;
-        saved.insert(rank, so_far + reads);
-        least.push(Reverse((so_far + reads, rank)));
+        least.push(entry(rank, *saved.entry(rank).and_modify(|so_far| *so_far += reads).or_default()));
     }
 }
 

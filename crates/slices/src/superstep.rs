@@ -300,7 +300,7 @@ impl<'a> Reading<'a> {
         let reads_in = |batch: &CompleteBatch| {
             (batch.records.end - batch.records.start) * self.lanes[batch.lane].files.len() as u64
         };
-        choose_owners(&mut batches, &mut self.saved, reads_in);
+        choose_owners(&mut batches, &mut self.saved, &self.threads, reads_in);
         Ok(batches)
     }
 

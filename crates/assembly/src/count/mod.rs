@@ -11,6 +11,7 @@
 //! A node keeps its [`Table`] when the team changes. The new team begins by taking an inventory of what its members hold,
 //! and repeats these steps only for the shards that nobody has.
 
+mod apportion;
 mod inbox;
 mod input;
 mod list;
@@ -30,5 +31,6 @@ mod waves;
 pub(crate) use self::input::Input;
 pub use self::list::KmerList;
 pub(crate) use self::pace::revise_shares;
+pub use self::pace::share_by_capacity;
 pub(crate) use self::table::{Counted, Table};
 pub use self::tables::{CountedReads, ServedShards, Tables};

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-/// The share of a member that is as fast as most.
-pub(super) const FULL_SHARE: u64 = 1000;
+/// Loads are reckoned for a member with this share.
+const FULL_SHARE: u64 = 1000;
 
 /// What one member holds of a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub(super) enum ShardSource {
     Incomplete(usize),
 }
 
-/// Gives the rank that owns each shard, and where it gets the content from. Each member has a share, out of [`FULL_SHARE`].
+/// Gives the rank that owns each shard, and where it gets the content from. Each member gets work in proportion to its share.
 ///
 /// The shards that are new to a member are dealt to its new inboxes in the order `waves`, over and over.
 pub(super) fn place(

@@ -14,7 +14,7 @@ use super::inbox::Inbox;
 use super::input::Input;
 use super::list::KmerList;
 use super::notes::Notes;
-use super::placement::{self, FULL_SHARE, InboxInventory, Inventory, ShardSource};
+use super::placement::{self, InboxInventory, Inventory, ShardSource};
 use super::scatter::{self, Deliveries};
 use super::seal::{Sealed, Sealer};
 use super::sealing::Sealing;
@@ -138,11 +138,9 @@ impl Table {
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         // The jobs that are worth a trial are also those that gain from waves, and have the memory for them.
         // A fault drops what is held for later waves, though.
-        let shares = if context.tuning.is_under_churn { None } else { pace::shares(context, &plan, &inventories)? };
-        let placement = match &shares {
-            Some(shares) => placement::place(&inventories, &weights, shares, &WAVE_OF_SHARD),
-            None => placement::place(&inventories, &weights, &vec![FULL_SHARE; team.size()], &[0]),
-        };
+        let in_waves = !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?;
+        let shares = Vec::from_iter(team.shares().all().map(u64::from));
+        let placement = placement::place(&inventories, &weights, &shares, if in_waves { &WAVE_OF_SHARD } else { &[0] });
         self.take_on(input, &plan, &placement)?;
         saved.iter_mut().try_for_each(|it| saved::save(it, &plan, &self.sealed))?;
 
@@ -154,13 +152,13 @@ impl Table {
         let send_held = |post: &Post, held| sealing.seal_while_sending(post, held);
         let deliveries = Deliveries::agree(input, &plan, &inventories, &placement, &inboxes, &notes)?;
         let scattered = deliveries.map_or(Ok(()), |deliveries| {
-            scatter::scatter::<W>(input, &plan, &deliveries, &notes, inboxes.clone(), shares.is_some(), send_held)
+            scatter::scatter::<W>(input, &plan, &deliveries, &notes, inboxes.clone(), in_waves, send_held)
         });
         let sent = team.gauges().sent();
         context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
         scattered?;
 
-        let timings = sealing.seal_the_rest(shares.is_some())?;
+        let timings = sealing.seal_the_rest(context.node.spans_hosts && !context.tuning.is_under_churn)?;
         self.inboxes.clear();
         saved.iter_mut().try_for_each(|it| saved::save(it, &plan, &self.sealed))?;
         context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());

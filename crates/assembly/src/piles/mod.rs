@@ -99,11 +99,14 @@ fn buckets_of_marks(marks: u64, nodes: u64) -> usize {
     LEAST_BUCKETS.div_ceil(nodes).max(1 << (wanted * 3 / 2).ilog2()) as usize
 }
 
-/// Fills the buckets that are `missing`, which are dealt out evenly. Gives the numbers of the batches that this node has scanned.
+/// Fills the buckets that are `missing`, which are dealt out by the nodes' shares. Gives the numbers of the batches that this node has scanned.
 fn send_lists(context: &Context, kept: &KeptMarks, missing: &[usize]) -> Result<Vec<usize>> {
     let (team, scanned) = (context.team, Mutex::new(BTreeSet::new()));
-    let layout = BucketLayout::with_buckets(team, missing.len().div_ceil(team.size()));
-    let ids = Vec::from_iter((0..missing.len()).map(|at| layout.bucket_id(at % team.size(), at / team.size())));
+    let (shares, spacing) = (team.shares(), u64::MAX / missing.len().max(1) as u64);
+    let owners = Vec::from_iter((0..missing.len() as u64).map(|at| shares.rank_of(at * spacing + spacing / 2)));
+    let runs = || owners.chunk_by(|a, b| a == b);
+    let layout = BucketLayout::with_buckets(team, runs().map(<[_]>::len).max().unwrap_or(0));
+    let ids = Vec::from_iter(runs().flat_map(|run| (0..run.len()).map(|at| layout.bucket_id(run[0], at))));
     let ([lists], []) = together(team, [layout], |[channel]| {
         let send = |batch, marks: &Marks| {
             scanned.lock().insert(batch);
@@ -126,8 +129,8 @@ fn send_lists(context: &Context, kept: &KeptMarks, missing: &[usize]) -> Result<
         context.scan_reads(|batch| !sent.contains(&batch), Default::default, find_and_send).map(|_| [])
     })?;
     lists.buckets().seal();
-    let (lists, own) = (Arc::new(lists), missing.iter().skip(team.rank()).step_by(team.size()));
-    kept.lists.lock().extend(own.enumerate().map(|(at, &bucket)| (bucket, (lists.clone(), at))));
+    let (lists, own) = (Arc::new(lists), missing.iter().zip(&owners).filter(|it| *it.1 == team.rank()));
+    kept.lists.lock().extend(own.enumerate().map(|(at, (&bucket, _))| (bucket, (lists.clone(), at))));
     Ok(Vec::from_iter(scanned.into_inner()))
 }
 

@@ -90,6 +90,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), context.open_checkpoints()?);
     reporter.hand_over(true);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
+    thresh_assembly::share_by_capacity(&untrimmed);
     let pooled = &mut cache.pooled;
     match &spec.task {
         Task::Assemble => {}

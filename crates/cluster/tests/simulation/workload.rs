@@ -38,6 +38,8 @@ pub struct Workload {
     /// No submitter closes its stream before this time.
     pub first_closing: Duration,
     pub threads: usize,
+    /// Whether each process has any number up to that.
+    pub has_unequal_threads: bool,
     /// Whether all hosts give the name of the first, as clones of one image do.
     pub have_hosts_one_name: bool,
     /// A node that names the inputs of all others too.
@@ -115,6 +117,7 @@ impl Workload {
             racks: self.racks.clone(),
             evaluation: None,
             threads: 1,
+            has_unequal_threads: false,
             spec,
             reads,
             pipe_checksums: Default::default(),
@@ -173,6 +176,7 @@ impl Workload {
             evaluation: None,
             pause_limit: if one_in(6) { SHORT_PAUSE_LIMIT } else { LONG_PAUSE_LIMIT },
             threads: 1,
+            has_unequal_threads: false,
             first_closing: Duration::ZERO,
             have_hosts_one_name: false,
             names_all: None,
@@ -287,7 +291,7 @@ impl Workload {
             real_out: 0,
             streams_of_results: Default::default(),
             resumed: None,
-            threads: self.threads,
+            threads: self.threads - if self.has_unequal_threads { incarnation as usize % self.threads } else { 0 },
             memory: if self.has_unequal_memory { UNEQUAL_MEMORY[incarnation as usize % 3] } else { self.memory },
             send_budget: self.send_budget,
             writes_steps: false,

@@ -30,7 +30,7 @@ use crate::outgoing::Outgoing;
 use crate::steps::Steps;
 use crate::switch::Switch;
 use crate::writer::Writer;
-use crate::{Connection, Gauges, Inflow, Interrupted, Result, Scheduler, Setup, Shares, Step};
+use crate::{Capacity, Connection, Gauges, Inflow, Interrupted, Result, Scheduler, Setup, Shares, Step};
 
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
@@ -39,6 +39,7 @@ pub struct Team {
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
     shares: Mutex<Arc<Shares>>,
+    capacities: OnceLock<Arc<[Capacity]>>,
     most_gathered_bytes: AtomicUsize,
     pool: Arc<Pool>,
     scheduler: Arc<dyn Scheduler>,
@@ -88,6 +89,7 @@ impl Team {
             values,
             threads: setup.threads,
             shares: Mutex::new(Arc::new(Shares::new(&vec![1; setup.grid.size()]))),
+            capacities: OnceLock::new(),
             most_gathered_bytes: setup.grid.most_gathered_bytes().into(),
             pool: setup.pool,
             scheduler: setup.scheduler,
@@ -112,6 +114,21 @@ impl Team {
     /// The threads that this node's program may keep busy.
     pub fn threads(&self) -> usize {
         self.threads
+    }
+
+    /// What this node has to work with.
+    pub fn capacity(&self) -> Capacity {
+        Capacity { threads: self.threads, pool_bytes: self.pool.limit() }
+    }
+
+    /// The same of each rank. Unless they have been [set](Team::set_capacities), all are alike.
+    pub fn capacities(&self) -> Arc<[Capacity]> {
+        self.capacities.get_or_init(|| vec![Capacity { threads: 1, pool_bytes: u64::MAX }; self.size()].into()).clone()
+    }
+
+    /// Takes the capacity of each rank, before any is asked for.
+    pub fn set_capacities(&self, capacities: Vec<Capacity>) {
+        self.capacities.set(capacities.into()).expect("the capacities are set first");
     }
 
     /// Which node owns each hash. The shares are equal until they are [set](Team::set_shares).

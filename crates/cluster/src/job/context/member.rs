@@ -57,8 +57,10 @@ impl Member {
         let epochs = store.known_epochs().iter().fold(0, |digest, epoch| digest ^ hash_of(epoch));
         let wanted = Redundancy::of_job(&config.spec, &view, &updates.arguments().processes);
         let own = (config.location.clone(), hash_of(&store.bindings()) ^ epochs ^ distinction, attempts, wanted);
+        let (all, capacities): (Vec<_>, Vec<_>) = team.all_gather((own, team.capacity()))?.into_iter().unzip();
         let (locations, digests, attempts, wanted): (Vec<Location>, Vec<u64>, Vec<u64>, Vec<_>) =
-            team.all_gather(own)?.into_iter().collect();
+            all.into_iter().collect();
+        team.set_capacities(capacities);
         let [follows_another_team, is_under_churn] =
             [1, ATTEMPTS_BEFORE_CHURN].map(|least| attempts.iter().any(|&it| it >= least));
         let are_bindings_alike = digests.iter().all(|&digest| digest == digests[0]);
@@ -133,7 +135,12 @@ impl Member {
 
     /// Where the further copies go of the files that this member reads alone, if those are the shares of so many members.
     pub fn placement_for_reader(&self, shares: usize) -> Placement {
-        self.place(&self.suppliers(), self.origin).over_hosts(shares)
+        self.by_threads(self.place(&self.suppliers(), self.origin).over_hosts(shares))
+    }
+
+    /// Has partners take turns in proportion to their threads, since they are to work on the batches that they hold.
+    pub fn by_threads(&self, placement: Placement) -> Placement {
+        placement.weighted(&Vec::from_iter(self.team.capacities().iter().map(|it| it.threads)))
     }
 
     /// Where the further copies of a new checkpoint or part go. A partner that has a small share of the hashes, since it is slow, would

@@ -42,9 +42,8 @@ pub(super) struct Assignment {
 
 /// The team that is to read.
 pub(super) struct Members {
-    pub count: usize,
-    /// The fewest threads that any member has.
-    pub threads: usize,
+    /// The threads of each rank.
+    pub threads: Vec<usize>,
     /// Sick members that are in the team only for their reads. They read only what nobody else can.
     pub suppliers: Vec<usize>,
 }
@@ -100,15 +99,15 @@ impl Assignment {
 
         // Files that cannot be divided are placed first, from the largest down.
         alone.sort_by_key(|file| (file.facts.batches.is_some(), Reverse(file.facts.size)));
-        let mut loads = share_out(&alone, members.count);
-        if !is_saved_evenly(&alone, &loads, members) || are_slices_faster(&alone, &loads, members.threads) {
+        let mut loads = share_out(&alone, &members.threads);
+        if !is_saved_evenly(&alone, &loads, members) || are_slices_faster(&alone, &loads, &members.threads) {
             sliced.extend(alone.extract_if(.., |file| can_be_sliced(file)));
-            loads = share_out(&alone, members.count);
+            loads = share_out(&alone, &members.threads);
         }
         let sliced = sliced.into_iter().map(|file| (file.index, file.readers)).collect();
         let all: u64 = sources.iter().filter_map(Source::facts).map(|facts| 1 + facts.likely_text_bytes).sum();
         let shares =
-            loads.iter().map(|it| (it.text_bytes * members.count as u64).div_ceil(all.max(1)) as usize).collect();
+            loads.iter().map(|it| (it.text_bytes * loads.len() as u64).div_ceil(all.max(1)) as usize).collect();
         Self { sliced, shares, tasks: loads.into_iter().map(|load| load.tasks).collect() }
     }
 
@@ -117,37 +116,36 @@ impl Assignment {
     }
 }
 
-/// Gives each task to the least loaded rank that can read its file.
-fn share_out(files: &[Readable], ranks: usize) -> Vec<Load> {
-    let mut loads = vec![Load::default(); ranks];
+/// Gives each task to the rank that would then have the least for each thread, of those that can read its file.
+fn share_out(files: &[Readable], threads: &[usize]) -> Vec<Load> {
+    let mut loads = vec![Load::default(); threads.len()];
     for &Readable { index, source, facts, inventory, ref readers } in files {
-        let mut readers: BTreeSet<_> = readers.iter().map(|&rank| (loads[rank].text_bytes, rank)).collect();
-        let mut assign = |task, text_bytes, whole_files| {
+        let text_bytes = facts.batches.map_or(facts.likely_text_bytes, |batches| facts.size / batches.max(1));
+        let entry = |load: &Load, rank: usize| ((load.text_bytes + text_bytes) / threads[rank] as u64, rank);
+        let mut readers: BTreeSet<_> = readers.iter().map(|&rank| entry(&loads[rank], rank)).collect();
+        let mut assign = |task, whole_files| {
             let (_, rank) = readers.pop_first().expect("the file has readers");
             loads[rank].tasks.push(task);
             loads[rank].text_bytes += 1 + text_bytes;
             loads[rank].whole_files += whole_files;
-            readers.insert((loads[rank].text_bytes, rank));
+            readers.insert(entry(&loads[rank], rank));
         };
         match facts.batches {
-            Some(batches) => inventory
-                .missing()
-                .for_each(|ordinal| assign(ReadTask::Batch { source: index, ordinal }, facts.size / batches, 0)),
-            None => assign(
-                ReadTask::Whole { source: index },
-                facts.likely_text_bytes,
-                source.declared.files().files().count(),
-            ),
+            Some(_) => inventory.missing().for_each(|ordinal| assign(ReadTask::Batch { source: index, ordinal }, 0)),
+            None => assign(ReadTask::Whole { source: index }, source.declared.files().files().count()),
         }
     }
     loads
 }
 
-/// A member saves the first copy of all that it reads, and an equal part of the second copies of what the others read.
+/// Loads are scaled to a member with the mean threads. It saves the first copy of all that it reads, and an equal part of the second copies of what the others read.
 fn is_saved_evenly(files: &[Readable], loads: &[Load], members: &Members) -> bool {
-    let savers = members.count.saturating_sub(members.suppliers.len()) as u64;
+    let savers = loads.len().saturating_sub(members.suppliers.len()) as u64;
     let total: u64 = loads.iter().map(|load| load.text_bytes).sum();
-    let most = loads.iter().map(|load| load.text_bytes).max().unwrap_or(0);
+    let all_threads: usize = members.threads.iter().sum();
+    let scaled =
+        |(load, threads): (&Load, &usize)| load.text_bytes * all_threads as u64 / (threads * loads.len()) as u64;
+    let most = loads.iter().zip(&members.threads).map(scaled).max().unwrap_or(0).min(total);
     let spare = SPARE_BATCHES * files.iter().map(|file| file.source.declared.batch_size).max().unwrap_or(0);
     savers < 2
         || most <= total / savers + spare
@@ -155,15 +153,16 @@ fn is_saved_evenly(files: &[Readable], loads: &[Load], members: &Members) -> boo
 }
 
 /// Compares the times that the compressed files would take. A time is given as the bytes that one thread inflates in it.
-fn are_slices_faster(files: &[Readable], loads: &[Load], threads: usize) -> bool {
-    let time_alone = |load: &Load| {
+fn are_slices_faster(files: &[Readable], loads: &[Load], threads: &[usize]) -> bool {
+    let time_alone = |(load, &threads): (&Load, &usize)| {
         // A member with threads to spare inflates each file on several, which about doubles its speed.
         let busy = load.whole_files * if threads >= PARALLEL_GZIP_THREADS * load.whole_files { 2 } else { 1 };
         load.text_bytes as f64 / busy.min(threads) as f64
     };
-    let alone = loads.iter().filter(|load| load.whole_files > 0).map(time_alone).fold(0.0, f64::max);
+    let alone = loads.iter().zip(threads).filter(|(load, _)| load.whole_files > 0).map(time_alone).fold(0.0, f64::max);
     let readers: BTreeSet<_> = files.iter().flat_map(|file| &file.readers).collect();
-    let (all_threads, whole_files) = (readers.len() * threads, loads.iter().map(|load| load.whole_files).sum());
+    let (all_threads, whole_files) =
+        (readers.iter().map(|&&rank| threads[rank]).sum::<usize>(), loads.iter().map(|load| load.whole_files).sum());
     let speed =
         (all_threads.min(whole_files) as f64 / THREADS_WITH_OWN_FILES).max(all_threads as f64 / THREADS_SHARING_FILES);
     (loads.iter().map(|load| load.text_bytes).sum::<u64>() as f64) < alone * speed
@@ -207,7 +206,7 @@ mod tests {
         };
         let sources: Vec<_> = (0..lanes).map(source).collect();
         let inventory = |source: &Source| {
-            (0..members.count)
+            (0..members.threads.len())
                 .map(|rank| BatchInventory::of(source, &[], false, rank, sees(rank, source.id).then(Stamp::default)))
                 .reduce(BatchInventory::merge)
                 .unwrap()
@@ -218,17 +217,26 @@ mod tests {
 
     /// Returns whether such lanes, which every node can see, are read in slices.
     fn are_sliced(lanes: u64, pairing: &Pairing, nodes: usize, threads: usize) -> bool {
-        let members = Members { count: nodes, threads, suppliers: Vec::new() };
+        let members = Members { threads: vec![threads; nodes], suppliers: Vec::new() };
         !assign(lanes, pairing, &members, |_, _| true).sliced.is_empty()
     }
 
     #[test]
     fn what_only_a_supplier_can_read_comes_before_all_else() {
-        let members = Members { count: 3, threads: 1, suppliers: vec![2] };
+        let members = Members { threads: vec![1; 3], suppliers: vec![2] };
         let Assignment { sliced, tasks, .. } =
             assign(2, &Pairing::SINGLE, &members, |rank, lane| lane == 0 || rank == 2);
         let source = |&(ReadTask::Whole { source } | ReadTask::Batch { source, .. }): &ReadTask| source;
         assert_eq!(Vec::from_iter(sliced.iter().map(|it| it.0).chain(tasks.iter().flatten().map(source))), [1]);
+    }
+
+    #[test]
+    fn lanes_are_dealt_by_threads() {
+        let lanes_of = |lanes, threads: [usize; 4]| {
+            let members = Members { threads: threads.into(), suppliers: Vec::new() };
+            Vec::from_iter(assign(lanes, &Pairing::SINGLE, &members, |_, _| true).tasks.iter().map(Vec::len))
+        };
+        assert_eq!([lanes_of(4, [1, 4, 4, 4]), lanes_of(14, [4, 1, 1, 1])], [[0, 2, 1, 1], [8, 2, 2, 2]]);
     }
 
     #[test]

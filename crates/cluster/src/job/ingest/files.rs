@@ -39,6 +39,8 @@ pub(super) struct FileReader<'a> {
     pub writer: BatchWriter<'a>,
     /// Where the further replicas go of what it reads alone.
     pub placement: Placement,
+    /// The same of what it reads with others.
+    pub placement_for_slices: Placement,
 }
 
 impl FileReader<'_> {
@@ -205,6 +207,6 @@ impl thresh_slices::Node for SliceNode<'_> {
     }
 
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {
-        self.reader.save(&self.reader.member.placement, self.sliced[lane], ordinal, batch)
+        self.reader.save(&self.reader.placement_for_slices, self.sliced[lane], ordinal, batch)
     }
 }

@@ -188,6 +188,7 @@ impl Ingest<'_> {
                     rereading: Rereading::new(self, &sources, &inventories, &replicas)?,
                     writer: self.batch_writer(),
                     placement: self.member.placement_for_reader(assignment.shares[team.rank()]),
+                    placement_for_slices: self.member.by_threads(self.member.placement.clone()),
                 };
                 for source in reader.read_together(&assignment.sliced, &mut cache.access_points)? {
                     cache.under_way.remove(&source);
@@ -277,11 +278,10 @@ impl Ingest<'_> {
             replicas.extend(held);
         }
         let places = cache.read_failures.places();
-        let (all, threads, fewest_places, places) =
-            team.all_reduce((own, team.threads(), places.len(), places), |a, b| {
-                let all = a.0.into_iter().zip(b.0).map(|(a, b)| a.merge(b)).collect();
-                (all, a.1.min(b.1), a.2.min(b.2), &a.3 | &b.3)
-            })?;
+        let (all, fewest_places, places) = team.all_reduce((own, places.len(), places), |a, b| {
+            let all = a.0.into_iter().zip(b.0).map(|(a, b)| a.merge(b)).collect();
+            (all, a.1.min(b.1), &a.2 | &b.2)
+        })?;
         if places.len() > fewest_places {
             cache.read_failures.extend(places);
             return Ok(None);
@@ -304,7 +304,14 @@ impl Ingest<'_> {
         replicas.extend(sources.iter().filter(|it| !it.is_stream()).flat_map(|it| store.replicas(it.id)));
         replicas.sort_by_key(|it| (it.version.id, it.version.digest));
         replicas.dedup_by_key(|it| (it.version.id, it.version.digest));
-        Ok(Some((replicas, all, Members { count: team.size(), threads, suppliers: self.member.suppliers() })))
+        Ok(Some((
+            replicas,
+            all,
+            Members {
+                threads: team.capacities().iter().map(|it| it.threads).collect(),
+                suppliers: self.member.suppliers(),
+            },
+        )))
     }
 
     /// With nothing left to read, either pauses for what is lost or waits for clients to close their streams.

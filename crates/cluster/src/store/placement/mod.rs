@@ -46,6 +46,8 @@ pub(crate) struct Placement {
     candidates: Vec<usize>,
     partner_hosts: Vec<usize>,
     partners: Vec<usize>,
+    /// The place among those of the one that has each turn, over and over. It is empty if all partners have as many.
+    turns: Vec<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,7 +87,8 @@ impl Placement {
             false => neighbours(&ring, own.host),
         };
         let has_fit_member = places.iter().any(|it| it.is_fit);
-        Self { rank, places, room, has_fit_member, candidates, partner_hosts, partners: Vec::new() }.over_hosts(0)
+        Self { rank, places, room, has_fit_member, candidates, partner_hosts, partners: Vec::new(), turns: Vec::new() }
+            .over_hosts(0)
     }
 
     /// Adds the nearest further hosts to the partners until there are so many. A member that reads the shares of several
@@ -105,6 +108,20 @@ impl Placement {
         let among_near = self.rank - self.candidates.iter().filter(|&&it| it < self.rank).count();
         let count = far.len().min(MOST_PARTNERS);
         self.partners = (0..count).map(|turn| far[(among_near + turn * far.len() / count) % far.len()]).collect();
+        self
+    }
+
+    /// Gives each partner turns in proportion to its weight. Each rank has one of the `weights`.
+    pub fn weighted(mut self, weights: &[usize]) -> Self {
+        const MOST_TURNS: usize = 8;
+        let heaviest = self.partners.iter().map(|&rank| weights[rank]).max().unwrap_or(1);
+        let mut turns = Vec::new();
+        for (at, &rank) in self.partners.iter().enumerate() {
+            let own = (MOST_TURNS * weights[rank]).div_ceil(heaviest);
+            turns.extend((0..own).map(|turn| (MOST_TURNS * turn / own, at)));
+        }
+        turns.sort_unstable();
+        self.turns = turns.into_iter().map(|(_, at)| at).collect();
         self
     }
 
@@ -151,6 +168,7 @@ impl Placement {
     /// partners take turns.
     pub fn targets(&self, holders: &[usize], copies: usize, turn: usize) -> Vec<usize> {
         let (mut all, size) = (holders.to_vec(), self.places.len());
+        let turn = self.turns.get(turn % self.turns.len().max(1)).copied().unwrap_or(turn);
         while !self.are_enough(&all, copies) {
             let partners = (0..self.partners.len()).map(|at| self.partners[(turn + at) % self.partners.len()]);
             let others = |is_fit| {

@@ -104,6 +104,19 @@ pub fn twenty_losses_at_any_moments_change_no_byte() -> Script {
     job
 }
 
+/// Small hosts have fewer batches, shards and hashes, and large ones take over their tasks.
+pub fn losses_among_unequal_hosts_change_no_byte() -> Script {
+    let mut workload = Workload::streamed(&Vec::from_iter(0..pick(&[3, 7])));
+    (workload.threads, workload.has_unequal_threads) = (4, true);
+    let (mut job, mut losses) = (started_with(workload), 0);
+    churn(&mut job, |work| {
+        let is_due = losses < 2 && work.len() > 1 && one_in(200);
+        losses += usize::from(is_due);
+        is_due
+    });
+    job
+}
+
 pub fn a_loss_while_publishing_does_not_undo_the_contigs() -> Script {
     let (mut job, mut is_lost) = (started(8), false);
     let teams = churn(&mut job, |work| {

@@ -1,0 +1,81 @@
+//! Turns the nodes' threads, memory and speeds into their shares of the work.
+
+use thresh_exchange::Capacity;
+
+/// The slots for hashes of a node with an even share.
+pub(super) const EVEN_SLOTS: f64 = 32.0;
+/// A node that spills is taken to work at this fraction of its speed.
+const SPEED_WHILE_SPILLING: f64 = 2.0 / 3.0;
+/// A node may get so many times the share that its memory has been checked for.
+const SLACK: f64 = 9.0 / 8.0;
+/// No thread is taken to be faster than so many usual ones.
+const FASTEST: f64 = 4.0;
+
+/// The speed of each node's threads beside that of the median one, if most `speeds` of whole nodes are known. Those that are unknown, or
+/// within a factor of `tolerance`, count as usual.
+pub(super) fn paces(capacities: &[Capacity], speeds: &[Option<f64>], tolerance: f64) -> Option<Vec<f64>> {
+    let of_threads = || speeds.iter().zip(capacities).map(|(speed, it)| speed.map(|speed| speed / it.threads as f64));
+    let known = Vec::from_iter(of_threads().flatten());
+    let usual = (2 * known.len() > speeds.len()).then(|| median(known))?;
+    let is_telling = |pace: &f64| pace.max(pace.recip()) > tolerance;
+    Some(of_threads().map(|it| it.map(|it| it / usual).filter(is_telling).unwrap_or(1.0).min(FASTEST)).collect())
+}
+
+pub(super) fn median(mut values: Vec<f64>) -> f64 {
+    values.sort_by(f64::total_cmp);
+    values[values.len() / 2]
+}
+
+/// The slots of each node, given the [`paces`] and the bytes that all nodes together hold at their peak.
+///
+/// A node's share follows its speed while it fits in its pool, and is up to a third less if it would spill. Every node has been checked to
+/// have the least memory for an even share. So one gets much more than that only if its pool holds it, or is as much larger than the smallest.
+pub(super) fn slots(capacities: &[Capacity], paces: &[f64], peak_bytes: f64) -> Vec<u8> {
+    let (nodes, least_pool) = (capacities.len() as f64, capacities.iter().map(|it| it.pool_bytes).min().unwrap_or(1));
+    let share = |scale: f64, (capacity, pace): (&Capacity, &f64)| {
+        let (by_speed, pool) = (scale * capacity.threads as f64 * pace, capacity.pool_bytes as f64);
+        let fits = pool / peak_bytes.max(1.0) * nodes;
+        fits.clamp(SPEED_WHILE_SPILLING * by_speed, by_speed).min(SLACK * fits.max(pool / least_pool as f64))
+    };
+    let shares = |scale| capacities.iter().zip(paces).map(move |it| share(scale, it));
+    // The shares are in units of an even one. They grow with the scale, and must add up to the nodes.
+    let (mut low, mut high) = (0.0, 1e6);
+    for _ in 0..64 {
+        let middle = f64::midpoint(low, high);
+        *if shares(middle).sum::<f64>() < nodes { &mut low } else { &mut high } = middle;
+    }
+    // A slot too many would delay a small node, and a slot too few delays nobody.
+    shares(high).map(|share| (share * EVEN_SLOTS + 1e-6).max(1.0) as u8).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn nodes<const N: usize>(all: [(usize, u64); N]) -> [Capacity; N] {
+        all.map(|(threads, pool_bytes)| Capacity { threads, pool_bytes })
+    }
+
+    #[test]
+    fn shares_follow_the_threads_as_far_as_memory_allows() {
+        let of = |all, peak| slots(&nodes(all), &[1.0; 4], peak);
+        assert_eq!([1.0, 1e9].map(|peak| of([(4, 100); 4], peak)), [[32; 4]; 2]);
+        assert_eq!(of([(1, 100), (1, 100), (2, 100), (4, 100)], 10.0), [16, 16, 32, 64]);
+        // The large node has no more memory than the others, and all spill.
+        assert_eq!(of([(1, 100), (1, 100), (1, 100), (4, 100)], 1e4), [30, 30, 30, 36]);
+        assert_eq!(of([(1, 100), (1, 100), (2, 200), (4, 400)], 1e4), [16, 16, 32, 64]);
+        // A node that would spill gets what it can hold, and one with much memory does not get everything.
+        assert_eq!(of([(1, 80), (1, 200), (1, 200), (1, 200)], 400.0), [25, 34, 34, 34]);
+        assert_eq!(of([(1, 10), (1, 10), (1, 10), (1, 1000)], 400.0), [28, 28, 28, 42]);
+    }
+
+    #[test]
+    fn only_threads_that_differ_much_from_most_change_the_shares() {
+        let all = nodes([(1, 100), (2, 100), (1, 100), (1, 100), (1, 100)]);
+        let speeds = [Some(8.0), Some(20.0), Some(2.5), Some(20.0), None];
+        assert_eq!(paces(&all, &speeds, 1.33), Some(vec![1.0, 1.0, 0.25, 2.0, 1.0]));
+        assert_eq!(paces(&all, &[Some(1.0), Some(2.0), None, None, None], 1.33), None);
+        // Without memory to spare, no share grows by more than an eighth.
+        assert_eq!(slots(&all, &[1e-3, 1.0, 1.0, 1.0, 1.0], 1e4), [16, 36, 36, 36, 36]);
+    }
+}
