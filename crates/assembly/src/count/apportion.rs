@@ -1,5 +1,7 @@
 //! Turns the nodes' threads, memory and speeds into their shares of the work.
 
+use std::ops::RangeInclusive;
+
 use thresh_exchange::Capacity;
 
 /// The slots for hashes of a node with an even share.
@@ -8,17 +10,30 @@ pub(super) const EVEN_SLOTS: f64 = 32.0;
 const SPEED_WHILE_SPILLING: f64 = 2.0 / 3.0;
 /// A node may get so many times the share that its memory has been checked for.
 const SLACK: f64 = 9.0 / 8.0;
-/// No thread is taken to be faster than so many usual ones.
-const FASTEST: f64 = 4.0;
+/// Threads are taken to be fast if they match so many usual ones. A share that is too large by chance would delay every step.
+const FAST: RangeInclusive<f64> = 1.5..=4.0;
+/// At most this fraction of the team's speed is left unused out of [caution](cautious).
+const MOST_UNUSED: f64 = 0.08;
 
-/// The speed of each node's threads beside that of the median one, if most `speeds` of whole nodes are known. Those that are unknown, or
-/// within a factor of `tolerance`, count as usual.
+/// The speed of each node's threads beside that of the median one, if most `speeds` of whole nodes are known. A node is slow if it takes
+/// over `tolerance` times as long. Those that are neither slow nor [`FAST`] count as usual.
 pub(super) fn paces(capacities: &[Capacity], speeds: &[Option<f64>], tolerance: f64) -> Option<Vec<f64>> {
     let of_threads = || speeds.iter().zip(capacities).map(|(speed, it)| speed.map(|speed| speed / it.threads as f64));
     let known = Vec::from_iter(of_threads().flatten());
     let usual = (2 * known.len() > speeds.len()).then(|| median(known))?;
-    let is_telling = |pace: &f64| pace.max(pace.recip()) > tolerance;
-    Some(of_threads().map(|it| it.map(|it| it / usual).filter(is_telling).unwrap_or(1.0).min(FASTEST)).collect())
+    let is_telling = |pace: &f64| pace * tolerance < 1.0 || pace >= FAST.start();
+    Some(of_threads().map(|it| it.map(|it| it / usual).filter(is_telling).unwrap_or(1.0).min(*FAST.end())).collect())
+}
+
+/// Lowers the paces of slow nodes further, at most to their squares. A host that other tenants slow down is often much slower for a moment,
+/// and every step waits for whichever is slowest just then. Work that a few hosts leave undone costs the others far less.
+pub(super) fn cautious(capacities: &[Capacity], paces: &[f64]) -> Vec<f64> {
+    let margin = |pace: f64| (pace - pace * pace).max(0.0);
+    let sum = |of: &dyn Fn(f64) -> f64| {
+        capacities.iter().zip(paces).map(|(it, &pace)| it.threads as f64 * of(pace)).sum::<f64>()
+    };
+    let granted = (MOST_UNUSED * sum(&|pace| pace) / sum(&margin)).min(1.0);
+    paces.iter().map(|&pace| pace - granted * margin(pace)).collect()
 }
 
 pub(super) fn median(mut values: Vec<f64>) -> f64 {
@@ -67,6 +82,16 @@ mod tests {
         // A node that would spill gets what it can hold, and one with much memory does not get everything.
         assert_eq!(of([(1, 80), (1, 200), (1, 200), (1, 200)], 400.0), [25, 34, 34, 34]);
         assert_eq!(of([(1, 10), (1, 10), (1, 10), (1, 1000)], 400.0), [28, 28, 28, 42]);
+    }
+
+    #[test]
+    fn a_few_slow_nodes_get_less_than_their_speeds_would_give_but_many_do_not() {
+        let (all, mut paces) = (nodes([(1, 1); 8]), [1.0; 8]);
+        assert_eq!(cautious(&all, &paces), paces);
+        paces[..2].copy_from_slice(&[0.5, 2.0]);
+        assert_eq!(cautious(&all, &paces)[..3], [0.25, 2.0, 1.0]);
+        paces[..4].fill(0.5);
+        assert_eq!(cautious(&all, &paces)[3..5], [0.38, 1.0]);
     }
 
     #[test]

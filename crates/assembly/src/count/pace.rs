@@ -29,7 +29,7 @@ const TRIAL_BATCHES_PER_THREAD_MAX: usize = 9;
 /// The trial is run in this many parts, of which only the fastest is used. Otherwise a moment's delay would make a host
 /// look slow.
 const TRIAL_PARTS: usize = 3;
-/// A thread counts as usual if its speed is within this factor of the median. Trials on equal hosts differ by a quarter.
+/// A node is slow if its threads take so many times as long as the median ones. Trials on equal hosts differ by a quarter.
 const TOLERANCE_IN_TRIAL: f64 = 1.33;
 const TOLERANCE_AT_WORK: f64 = 1.11;
 /// Work tells a node's speed only if each of its threads has spent this long on it.
@@ -47,7 +47,8 @@ pub fn share_by_capacity(context: &Context) {
 
 fn set_shares(Context { team, node, .. }: &Context, paces: &[f64]) {
     let peak_bytes = node.workload.bases as f64 * node.workload.peak_bytes_per_base;
-    team.set_shares(&apportion::slots(&team.capacities(), paces, peak_bytes));
+    let capacities = team.capacities();
+    team.set_shares(&apportion::slots(&capacities, &apportion::cautious(&capacities, paces), peak_bytes));
 }
 
 /// Sets the shares by a trial, if shards are to be placed on several hosts in a job that is large and has the memory that it would like.
