@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
-use thresh_report::{Library, LongReadUse, Pairing, Round};
+use thresh_report::{HifiUse, Library, LongReadUse, Pairing, Round};
 use thresh_rules::Rules;
 use thresh_rules::measure::EarlierGraph;
 use thresh_rules::pairs::PairRules;
@@ -98,6 +98,8 @@ pub struct Statistics {
     pub pairing: Option<Pairing>,
     /// The same of the long reads, if there are any.
     pub long_reads: Option<LongReadUse>,
+    /// The same of long reads that were assembled alone. There are then no rounds, and the spectrum is that of their seeds.
+    pub hifi: Option<HifiUse>,
     /// The libraries of reads.
     pub libraries: Vec<Library>,
     /// What the user should know about the input.

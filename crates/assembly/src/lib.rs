@@ -36,6 +36,7 @@ mod context;
 mod contigs;
 mod count;
 mod drafts;
+mod hifi;
 mod libraries;
 mod long_reads;
 mod measure;
@@ -71,6 +72,7 @@ pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
 pub use crate::count::{CountedReads, KmerList, ServedShards, Tables, share_by_capacity};
+pub use crate::hifi::{are_hifi, assemble_hifi};
 pub use crate::measure::{Lengths, lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
@@ -167,7 +169,7 @@ fn course(context: &Context, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
         cleans: !context.options.unitigs,
         uses_pairs,
         long_per_mille: long_reads::per_mille(context),
-        compares: false,
+        ..Course::default()
     }
 }
 

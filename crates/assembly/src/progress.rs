@@ -38,6 +38,8 @@ pub struct Course {
     pub long_per_mille: u64,
     /// Whether the counts are compared with an assembly or are saved, and no graph is built.
     pub compares: bool,
+    /// Whether long reads are assembled alone, by their tokens. There are then no rounds.
+    pub has_tokens: bool,
 }
 
 const LONGEST_NAME: usize = 12;

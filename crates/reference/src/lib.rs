@@ -15,6 +15,7 @@ mod counts;
 mod evaluation;
 mod gfa;
 mod graph;
+mod hifi;
 mod junctions;
 mod long_reads;
 mod missing;
@@ -52,6 +53,12 @@ pub fn series(reads: &Reads, options: &Options) -> Series {
 
 /// Assembles reads. Every k of `options` must be one of [`thresh_dna::all_ks`].
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
+    let Summary { pairs, bases, .. } = reads.summary;
+    if reads.long.is_empty() && thresh_rules::hifi::applies(options, pairs, bases, reads.summary.long_stretches()) {
+        let refused = |reason| Assembly { too_noisy: Some(reason), ..Assembly::default() };
+        let assembly = hifi::assemble(&reads.batches, options).unwrap_or_else(refused);
+        return Assembly { reads: reads.summary.reads, bases, ..assembly };
+    }
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
     let reads = trimmed.as_ref().unwrap_or(reads);
     sample::with_facts(reads, options, |facts| assemble_trimmed(reads, given, options, facts))
@@ -104,6 +111,7 @@ fn assemble_trimmed(reads: &Reads, given: &Summary, options: &Options, facts: &R
         unusable_pairs,
         mate_libraries,
         distant,
+        too_noisy: None,
     }
 }
 

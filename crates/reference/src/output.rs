@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use thresh_dna::Spectrum;
 use thresh_files::{Drafts, out};
 use thresh_rules::format::spectrum_tsv;
+use thresh_rules::hifi::{NO_CONTIGS, TooNoisy};
 use thresh_rules::pairs::Unusable;
 use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
@@ -30,7 +31,7 @@ pub struct Assembly {
     pub reads: u64,
     /// The number of letters in those reads, including any that are not ACGT.
     pub bases: u64,
-    /// The figures of each round.
+    /// The figures of each round. Long reads that are assembled alone have none.
     pub rounds: Vec<Round>,
     /// Why the pairs were assembled as single reads, if they were.
     pub unusable_pairs: Option<Unusable>,
@@ -38,6 +39,8 @@ pub struct Assembly {
     pub mate_libraries: Vec<Result<MateLibrary, NoMatePairs>>,
     /// The ordinary pairs that were found to lie far apart, if they were left out.
     pub distant: Option<DistantPairs>,
+    /// Why long reads could not be assembled alone, if they could not.
+    pub too_noisy: Option<TooNoisy>,
 }
 
 /// The figures of the round at one value of k.
@@ -58,6 +61,10 @@ pub struct Round {
 impl Assembly {
     /// Fails with the likely reason if there is no contig.
     pub fn ensure_contigs(&self, options: &Options) -> Result<()> {
+        if self.rounds.is_empty() {
+            ensure!(!self.contigs.is_empty(), self.too_noisy.map_or(NO_CONTIGS.to_owned(), |it| it.to_string()));
+            return Ok(());
+        }
         let (Round { k, min_count, solid, .. }, last) = (self.rounds[0], self.rounds[self.rounds.len() - 1]);
         let (reads, bases, kmers) = (self.reads, self.bases, self.spectrum.occurrences());
         let figures = NoContigs { reads, bases, k, kmers, min_count, solid, last_k: last.k };

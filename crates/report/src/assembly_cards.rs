@@ -9,11 +9,15 @@ pub fn assembly(run: &Run, measurements: &Measurements) -> String {
     if run.contigs == 0 {
         return card("Contig lengths", "There are no contigs. Try a lower -k, --min-count or --min-contig-len.", "");
     }
-    [lengths(run), cumulative_length(run), completeness(run, measurements), depth_against_gc(measurements)].concat()
+    let completeness = if run.hifi.is_some() { String::new() } else { completeness(run, measurements) };
+    [lengths(run), cumulative_length(run), completeness, depth_against_gc(measurements)].concat()
 }
 
 /// The cards on the reads.
 pub fn reads(run: &Run, measurements: &Measurements) -> String {
+    if let Some(hifi) = run.hifi {
+        return libraries::cards(&run.libraries) + &hifi.cards(measurements);
+    }
     let long_reads = run.long_reads.map(|it| card("Long reads", &sentence(&it.describe()), "")).unwrap_or_default();
     [libraries::cards(&run.libraries), long_reads, trimming(run), spectra(run, measurements)].concat()
 }

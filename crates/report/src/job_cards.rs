@@ -11,6 +11,9 @@ pub fn time(job: &Job) -> String {
 
 /// The cards with exact totals.
 pub fn details(run: &Run) -> String {
+    if run.hifi.is_some() {
+        return sources(&run.job);
+    }
     [hottest(run), totals(run), rounds(run), sources(&run.job)].concat()
 }
 

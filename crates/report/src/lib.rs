@@ -11,6 +11,7 @@ mod assess;
 mod chart;
 mod estimate;
 mod evaluation;
+mod hifi;
 mod html;
 mod job;
 mod job_cards;
@@ -32,6 +33,7 @@ use std::path::Path;
 
 pub use estimate::Estimate;
 pub use evaluation::{Discrepancies, EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
+pub use hifi::HifiUse;
 pub use job::{Fault, Job, NodeLoad, PhaseTime};
 pub use libraries::{Library, LibraryInserts, MatePairs, UsedFor};
 pub use long_reads::LongReadUse;

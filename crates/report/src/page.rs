@@ -84,18 +84,18 @@ pub fn time_and_place(job: &Job) -> String {
 fn summary(run: &Run) -> String {
     let ks: Vec<_> = run.rounds.iter().map(|round| round.k.to_string()).collect();
     format!(
-        "thresh {} assembled {} of reads into {} at k = {}, {}.",
+        "thresh {} assembled {} of reads into {} {}, {}.",
         run.job.version,
         text::bases(run.job.bases as f64),
         if run.options.unitigs { "unitigs" } else { "contigs" },
-        ks.join(", "),
+        if run.hifi.is_some() { "by their overlaps".to_owned() } else { format!("at k = {}", ks.join(", ")) },
         time_and_place(&run.job),
     )
 }
 
-fn key_figures(run: &Run) -> [(&'static str, Option<String>); 10] {
-    let estimate = run.estimate;
-    [
+fn key_figures(run: &Run) -> Vec<(&'static str, Option<String>)> {
+    let (estimate, coverage) = (run.estimate, run.hifi.map(|it| it.coverage).or(run.estimate.map(|it| it.coverage)));
+    let all = [
         ("Contigs / genome", run.share_of_genome().map(percent)),
         ("Assembled", Some(text::bases(run.contig_bases as f64))),
         ("N50", Some(text::bases(run.n50 as f64))),
@@ -104,15 +104,20 @@ fn key_figures(run: &Run) -> [(&'static str, Option<String>); 10] {
         ("K-mers found", run.kmer_completeness.map(percent)),
         (run.title_of_size(), estimate.map(|it| text::bases(it.genome_size as f64))),
         ("Heterozygosity", estimate.map(|it| format!("{:.2}%", 100.0 * it.heterozygosity))),
-        ("Coverage", estimate.map(|it| format!("{:.0}×", it.coverage))),
+        ("Coverage", coverage.map(|it| format!("{it:.0}×"))),
         ("Error rate", estimate.map(|it| format!("{:.2}%", 100.0 * it.error_rate))),
-    ]
+    ];
+    all.into_iter().filter(|(_, value)| value.is_some() || run.hifi.is_none()).collect()
 }
 
 /// The warnings or their absence, and what was done with alleles.
 fn verdict(run: &Run) -> String {
     let haplotypes = run.pairing.as_ref().map(|pairing| pairing.describe_haplotypes(run.options.haplotypes));
-    let lines = haplotypes.into_iter().chain(run.describe_alternates()).chain(run.describe_scaffolds());
+    let lines = haplotypes
+        .into_iter()
+        .chain(run.hifi.map(|it| it.describe_ends()))
+        .chain(run.describe_alternates())
+        .chain(run.describe_scaffolds());
     let size = |share| format!(" The contigs add up to {} of the estimated genome.", percent(share));
     verdict_box(&run.warnings, &run.share_of_genome().map(size).unwrap_or_default(), lines)
 }

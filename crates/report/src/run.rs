@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
 use thresh_rules::warning::Code;
 
-use crate::{Estimate, Job, Library, LongReadUse, MatePairs, Trimming};
+use crate::{Estimate, HifiUse, Job, Library, LongReadUse, MatePairs, Trimming};
 
 /// The options and results of a finished assembly. The k-mer totals are those of the first round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub struct Run {
     pub mate_pairs: Vec<MatePairs>,
     /// The long reads, if there were any. The other totals of the reads leave them out.
     pub long_reads: Option<LongReadUse>,
+    /// The long reads, if they were assembled alone. There are then no rounds, and no k-mers were counted.
+    pub hifi: Option<HifiUse>,
     /// What the user should know about the input or the result. A healthy run has none.
     pub warnings: Vec<String>,
     /// The code of each of those.

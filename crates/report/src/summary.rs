@@ -16,9 +16,10 @@ impl Run {
             pairing.map(Pairing::describe_inserts),
             pairing.map(|pairing| pairing.describe_haplotypes(self.options.haplotypes)),
             self.long_reads.map(|reads| format!("long reads: {}", reads.describe())),
-            Some(self.describe_genome()),
+            Some(self.hifi.map_or_else(|| self.describe_genome(), |it| it.describe_reads())),
             self.doubt_of_haplotypes(),
             Some(self.describe_contigs()),
+            self.hifi.map(|it| it.describe_ends()),
             self.describe_scaffolds(),
             self.describe_alternates(),
             Some(self.job.describe_resources()),
@@ -28,6 +29,10 @@ impl Run {
     }
 
     fn describe_reads(&self) -> String {
+        if self.hifi.is_some() {
+            let (bases, reads) = (text::bases(self.job.bases as f64), plural(self.job.reads as usize, "long read"));
+            return format!("reads: {bases} in {reads}, assembled by their overlaps");
+        }
         let rounds: Vec<_> = self.rounds.iter().map(|it| format!("k={} (min-count {})", it.k, it.min_count)).collect();
         format!(
             "reads: {} in {} and {}, assembled at {}",

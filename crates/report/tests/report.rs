@@ -39,6 +39,7 @@ fn empty_run() -> Run {
         lookup_k: None,
         libraries: Vec::new(),
         long_reads: None,
+        hifi: None,
         pairing: None,
         mate_pairs: Vec::new(),
         warnings: Vec::new(),

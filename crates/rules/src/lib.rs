@@ -98,6 +98,7 @@ mod ends;
 pub mod evaluation;
 pub mod format;
 mod guess;
+pub mod hifi;
 pub mod library;
 pub mod long_reads;
 mod mate_lengths;

@@ -54,7 +54,9 @@ impl<'a> TrimmedReads<'a> {
     pub fn new(given: &'a Context<'a>, cache: &'a TailCache) -> Result<Self> {
         let mut reads =
             Self { given, cache, digest: digest(&(given.reads.digest, "trim")), totals: None, lengths: Vec::new() };
-        if given.options.trim {
+        if given.options.trim && crate::are_hifi(given) {
+            return Ok(reads);
+        } else if given.options.trim {
             let slot = Slot { checkpoints: given.checkpoints, key: reads.digest, role: Role::Replacement };
             reads.totals = Some(match slot.find()? {
                 Some(checkpoint) => checkpoint.summary(),

@@ -118,7 +118,11 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
         serve_lookups(&node.query_index, member.view.epoch, &stages, pooled)?;
     }
     finish(&publisher, || {
-        let finished = thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs)?;
+        let finished = match thresh_assembly::are_hifi(&short) {
+            true => thresh_assembly::assemble_hifi(&short)?
+                .map_err(|reason| publisher.fail_without_result(reads.summary.reads, reason.to_string()))?,
+            false => thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs)?,
+        };
         member.team.catch_up()?;
         publisher.publish(&reads, trimmed.trimming(), &finished).inspect(|_| pooled.pairs.clear())
     })

@@ -57,6 +57,8 @@ pub enum Run {
     Libraries,
     /// Like `Paired`, with long reads too, and with faults aimed at their phase.
     LongReads,
+    /// Like `Random`, with accurate long reads alone, and with faults aimed at their phases.
+    Hifi,
     /// Like `Random`, in racks, and with hosts that leave, move and are replaced.
     Elastic,
     /// A stream in racks, often with three copies, and with hosts that stand by, leave together and are swept by cleaners.
@@ -155,6 +157,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         crate::lanes::pair_up_with_libraries(&mut workload);
     }
     let is_spanned = matches!(how, Run::LongReads) && crate::lanes::pair_up_with_long_reads(&mut workload);
+    let is_assembled = matches!(how, Run::Hifi) && crate::hifi::give_hifi_reads(&mut workload);
     if let Run::GroupedShards = how {
         workload.spec.group_shards = Some(4);
     }
@@ -165,6 +168,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     | Run::MatePairs
     | Run::Libraries
     | Run::LongReads
+    | Run::Hifi
     | Run::Evaluation = how
     {
         schedule::add_partial_faults(&mut schedule);
@@ -175,6 +179,9 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     }
     if let Run::LongReads = how {
         schedule::aim_at(&[thresh_cluster::Phase::named("span")], &mut schedule);
+    }
+    if let Run::Hifi = how {
+        crate::hifi::aim(&mut schedule);
     }
     if let Run::Elastic = how {
         workload.spec.job_name = Some("elastic".to_owned());
@@ -219,6 +226,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     judge.count("jobs that mate pairs scaffold", usize::from(has_gaps && !expected.mate_libraries.is_empty()));
     judge.count("jobs with mate pairs among the ordinary ones", usize::from(expected.distant.is_some()));
     judge.count("jobs that long reads make one contig of", usize::from(is_spanned));
+    judge.count("jobs that HiFi reads make one contig of", usize::from(is_assembled));
     judge.count("simulated seconds", judge.now().as_secs() as usize);
     Verdict { digest, tally: judge.tally() }
 }

@@ -19,6 +19,7 @@ mod disk;
 mod entropy;
 mod evaluation;
 mod faults;
+mod hifi;
 mod judge;
 mod lanes;
 mod needs;
@@ -134,6 +135,16 @@ fn seeds_with_long_reads_keep_every_promise() {
     let tally = campaign::run_all(seeds.clone().collect(), &Run::LongReads);
     for what in ["jobs that long reads make one contig of", "faults in phase span"] {
         assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 15), "few {what}");
+    }
+}
+
+#[test]
+fn seeds_with_hifi_reads_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..100);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Hifi);
+    let phases = hifi::PHASES.map(|phase| format!("faults in phase {phase}"));
+    for what in phases.iter().map(String::as_str).chain(["jobs that HiFi reads make one contig of"]) {
+        assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 1), "few {what}");
     }
 }
 

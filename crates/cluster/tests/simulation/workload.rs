@@ -320,7 +320,7 @@ impl Workload {
 }
 
 impl Input {
-    fn draw(number: usize, reads: &[Vec<u8>], spec: &JobSpec, must_stream: bool, scale: u64) -> Self {
+    pub fn draw(number: usize, reads: &[Vec<u8>], spec: &JobSpec, must_stream: bool, scale: u64) -> Self {
         let text = fasta(reads);
         let (name, batch_size) = (format!("reads-{number}"), scale * pick(&[300, 700, 2000]));
         let mut batches = Vec::new();

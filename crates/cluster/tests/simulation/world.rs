@@ -199,7 +199,10 @@ impl World {
         tracing::info!("{:?} strikes {:?} in {phase}", blow.kind, blow.ports);
         self.judge.count(format!("faults in phase {phase}"), 1);
         self.judge.count(format!("faults of kind {:?}", blow.kind), 1);
-        self.judge.count("faults after the first round", usize::from(k > self.judge.workload.expected.rounds[0].k));
+        self.judge.count(
+            "faults after the first round",
+            usize::from(self.judge.workload.expected.rounds.first().is_some_and(|it| k > it.k)),
+        );
         self.judge.count("faults during another", usize::from(!self.in_force.is_empty()));
         if blow.is_for_good() {
             self.gone.extend(&blow.ports);

@@ -17,8 +17,11 @@ use crate::graph::UnitigGraph;
 
 impl<'a> Text<'a> {
     /// The text of `graph.gfa`. Unless the contigs are plain unitigs, each of them is written as a path.
-    pub fn of_graph(team: &Team, graph: &'a UnitigGraph, contigs: &Contigs, options: &Options) -> Result<Self> {
+    pub fn of_graph(team: &Team, graph: &'a UnitigGraph, contigs: &'a Contigs, options: &Options) -> Result<Self> {
         let (k, names, has_paths) = (graph.k(), Names::of_contigs(options), !options.unitigs);
+        if has_paths && graph.ids().total() == 0 {
+            return Self::of_paths_alone(team, contigs, names);
+        }
         let (paths, shelf) = if has_paths { deliver_paths(team, graph, contigs)? } else { Default::default() };
         let (links, is_first_node) = (graph.links(team)?, team.rank() == 0);
         Self::measured_in_steps(team, graph.buckets().len(), move |bucket, out, flush| {
@@ -50,6 +53,17 @@ impl<'a> Text<'a> {
                 }
             }
             Ok(())
+        })
+    }
+
+    /// The same for contigs that were made without unitigs. Each is one segment.
+    fn of_paths_alone(team: &Team, contigs: &'a Contigs, names: Names) -> Result<Self> {
+        let is_first_node = team.rank() == 0;
+        Self::measured_in_steps(team, contigs.chunks(), move |chunk, out, flush| {
+            if is_first_node && chunk == 0 {
+                out.extend_from_slice(GFA_HEADER);
+            }
+            contigs.try_for_each(chunk, |name, contig| write_path(name, contig, &names, out, flush))
         })
     }
 }

@@ -163,11 +163,21 @@ impl ContigList {
     }
 
     /// Adds an alternate of at least k bases, on either strand, with what its first and its last end face.
-    pub fn push_alternate(&mut self, sequence: Sequence, total_count: u64, mut origins: [Option<Origin>; 2]) {
-        let sequence = Bases::Whole(sequence);
-        let reverse = self.is_other_strand_canonical(sequence, KEY_BASES).expect(NO_PAGES);
+    pub fn push_alternate(&mut self, sequence: Sequence, total_count: u64, origins: [Option<Origin>; 2]) {
+        self.push_long_alternate(Bases::Whole(sequence), total_count, origins).expect(NO_PAGES);
+    }
+
+    /// The same for an alternate that may be in pages.
+    pub fn push_long_alternate(
+        &mut self,
+        sequence: Bases,
+        total_count: u64,
+        mut origins: [Option<Origin>; 2],
+    ) -> Result<()> {
+        let reverse = self.is_other_strand_canonical(sequence, KEY_BASES)?;
         origins.rotate_left(reverse.into());
         self.add(Contig { origins, ..Contig::bare(sequence.reversed_if(reverse), self.k, total_count) });
+        Ok(())
     }
 
     /// The strands are compared by their first `k` bases.

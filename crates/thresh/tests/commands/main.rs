@@ -8,6 +8,7 @@ mod damaged_input;
 mod decoders;
 mod door;
 mod evaluate;
+mod hifi;
 mod libraries;
 mod long_reads;
 mod made_up;

@@ -55,6 +55,15 @@ fn long_reads_and_the_contigs_of_megabases_that_they_make_keep_within_the_least_
 }
 
 #[test]
+fn hifi_reads_alone_keep_within_the_least_memory() {
+    let sandbox = Sandbox::new();
+    sandbox.run("simulate -t 2 -o . --profile plant --ploidy 1 --genome-size 5M --coverage 0.1 --long-reads hifi --long-coverage 25");
+    let complaint = sandbox.fail(&format!("assemble -o refused {TEAM} --memory 8M long.fq"));
+    assert!(assert_fits(&sandbox, "long.fq", needed(&complaint)) > 0, "nothing was spilled");
+    assert!(sandbox.json("out/run.json")["n50"].as_u64() > Some(2_000_000));
+}
+
+#[test]
 fn long_reads_that_are_a_thousand_deep_in_a_pipe_keep_within_the_least_memory() {
     let sandbox = Sandbox::new();
     sandbox

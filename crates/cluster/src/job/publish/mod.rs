@@ -66,7 +66,8 @@ pub(super) struct Publisher<'a> {
 impl Publisher<'_> {
     /// Publishes an assembly.
     pub fn publish(&self, reads: &Reads, trimming: Option<thresh_report::Trimming>, finished: &Finished) -> Result<()> {
-        let (drafts, config, team) = (self.begin(finished.graph.k(), reads), self.out.config, &*self.out.member.team);
+        let k = finished.statistics.rounds.last().map_or(0, |round| round.k);
+        let (drafts, config, team) = (self.begin(k, reads), self.out.config, &*self.out.member.team);
         let texts = texts(team, &config.spec.options, finished)?;
         let folders = Folders::survey(&self.out, &drafts)?;
         let (manifest, measured) =
@@ -156,6 +157,9 @@ impl Publisher<'_> {
 
     /// Ends the job because it has made no contig, and says the likely reason.
     fn fail_without_contigs(&self, run: &Run) -> Interrupted {
+        if run.hifi.is_some() {
+            return self.fail_without_result(run.job.reads, thresh_rules::hifi::NO_CONTIGS.to_owned());
+        }
         let (Round { k, min_count, kmers_solid: solid, .. }, last) =
             (&run.rounds[0], &run.rounds[run.rounds.len() - 1]);
         let (reads, bases, kmers) = (run.job.reads, run.job.bases, run.kmers_total);

@@ -61,7 +61,7 @@ impl Recorder<'_> {
         let measurements =
             Measurements { long_reads: reads.summary.long_stretches(), may_have_overlooked_mates, ..measurements };
         let job = self.describe_job(reads)?;
-        let spectrum = &statistics.tally.spectrum;
+        let spectrum = statistics.hifi.is_none().then_some(&statistics.tally.spectrum);
         let (nx, lx) = nx_and_lx(&lengths);
         let of_inputs = self.config.input_warnings.iter();
         let others = statistics.warnings.iter().filter(|it| of_inputs.clone().all(|known| known.code != it.code));
@@ -70,14 +70,15 @@ impl Recorder<'_> {
             job,
             options: self.config.spec.options.clone(),
             trimming,
-            kmers_total: spectrum.occurrences(),
-            kmers_distinct: spectrum.at_least(1),
-            kmers_solid: statistics.rounds[0].kmers_solid,
+            kmers_total: spectrum.map_or(0, |it| it.occurrences()),
+            kmers_distinct: spectrum.map_or(0, |it| it.at_least(1)),
+            kmers_solid: statistics.rounds.first().map_or(0, |round| round.kmers_solid),
             rounds: statistics.rounds.clone(),
             lookup_k: statistics.lookup_k,
             pairing: statistics.pairing.clone(),
             mate_pairs: thresh_report::MatePairs::among(&statistics.libraries),
             long_reads: statistics.long_reads,
+            hifi: statistics.hifi,
             libraries: statistics.libraries.clone(),
             warnings,
             warning_codes,

@@ -20,6 +20,16 @@ const PAIRING: [(&str, f64); 4] = [("anchor", 9.0), ("recruit", 5.0), ("extend",
 const SPANNING: (&str, f64) = ("span", 0.2);
 const COMPARING: [(&str, f64); 1] = [("compare", 15.0)];
 const PUBLISHING: [(&str, f64); 1] = [("publish", 3.0)];
+/// The phases of long reads that are assembled alone, after the reading.
+const WITH_TOKENS: [(&str, f64); 7] = [
+    ("cut", 8.0),
+    ("correct", 22.0),
+    ("recorrect", 15.0),
+    ("overlap", 15.0),
+    ("layout", 4.0),
+    ("consensus", 16.0),
+    ("publish", 3.0),
+];
 /// A matrix has only one phase before it is published.
 const MERGING: Span = Span { before: 0.01, length: 0.9 };
 
@@ -54,6 +64,11 @@ impl Place<'_> {
             "sort" => COMPARING[0].0,
             name => name,
         };
+        if self.course.has_tokens {
+            let mut all = PREPARING[..2].iter().chain(&WITH_TOKENS).map(|&(name, share)| (name, share / 100.0));
+            let before = all.clone().take_while(|it| it.0 != phase).map(|it| it.1).sum();
+            return all.find(|it| it.0 == phase).map(|(_, length)| Span { before, length });
+        }
         // The course is not known at first, so what comes before the rounds has the same share in every job.
         let usual = Course { ks: vec![self.k], cleans: true, uses_pairs: true, ..Course::default() };
         let course = if self.course.ks.is_empty() { &usual } else { self.course };
@@ -96,7 +111,7 @@ pub struct Forecast {
 impl Forecast {
     /// Takes in where the job stands, after it has worked for `worked` since the last call.
     pub fn observe(&mut self, place: Place, worked: Duration) {
-        if !place.course.ks.is_empty() && *place.course != self.course {
+        if *place.course != Course::default() && *place.course != self.course {
             // The pairs have turned out to be unusable, so the rounds begin again.
             if !self.course.ks.is_empty() {
                 *self = Self::default();

@@ -1,0 +1,157 @@
+//! The stages that assemble accurate long reads alone. [`thresh_rules::hifi`] describes them, and [`thresh_hifi`] carries them out.
+//!
+//! The reads are saved as tokens once they are cut, and again after each round of correction. That takes a seventh of the saved batches.
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::Spectrum;
+use thresh_exchange::{Result, Team};
+use thresh_graph::UnitigGraph;
+use thresh_hifi::{Collector, Index, Reads, Spelt, Tiles, Watcher};
+use thresh_report::{HifiUse, Library, UsedFor};
+use thresh_rules::hifi::{self, HEADER_K, MOST_READS, Round, TooNoisy};
+use thresh_rules::library::{GivenAs, Kind};
+
+use crate::checkpoint::{Checkpoint, Slot};
+use crate::context::Context;
+use crate::contigs::{Finished, Statistics};
+use crate::memory::mebibytes;
+use crate::progress::{Course, Phase};
+use crate::stage::Stage;
+
+const CUT: Phase = Phase::named("cut");
+const CORRECT: [Phase; hifi::ROUNDS.len()] = [Phase::named("correct"), Phase::named("recorrect")];
+const OVERLAP: Phase = Phase::named("overlap");
+const LAYOUT: Phase = Phase::named("layout");
+const CONSENSUS: Phase = Phase::named("consensus");
+
+/// Whether the reads of a context are assembled by [`assemble_hifi`]. They must not have been trimmed.
+pub fn are_hifi(Context { options, reads, .. }: &Context) -> bool {
+    let summary = reads.summary;
+    reads.lanes_given_as(GivenAs::LongReads).is_empty()
+        && hifi::applies(options, summary.pairs, summary.bases, summary.long_stretches())
+}
+
+/// The reads after some rounds, with the spectrum of the first round's seeds. Reads that it has shown to be too noisy go no further.
+struct Corrected {
+    reads: Result<Reads, TooNoisy>,
+    spectrum: Spectrum,
+}
+
+/// Assembles such reads, unless they are too noisy. The whole team must call this.
+pub fn assemble_hifi(context: &Context) -> Result<Result<Finished, TooNoisy>> {
+    context.progress.set_course(Course { has_tokens: true, ..Course::default() });
+    let mut stage = Stage::first(context, ()).then("cut", (), |()| cut(context)).checkpoint(save, load);
+    for (round, phase) in hifi::ROUNDS.into_iter().zip(CORRECT) {
+        stage = stage.then("correct", round, move |it| correct(context, it, round, phase)).checkpoint(save, load);
+    }
+    let last = |Corrected { reads, spectrum }| match reads {
+        Ok(reads) => lay_out_and_spell(context, reads, spectrum).map(Ok),
+        Err(reason) => Ok(Err(reason)),
+    };
+    stage.then("lay out and spell", (), last).run()
+}
+
+fn cut(context: &Context) -> Result<Corrected> {
+    context.enter(0, CUT);
+    let collectors =
+        context.scan_reads(|_| true, Collector::default, |it, number, batch| it.add(context.team, number, batch))?;
+    let reads = Reads::number(context.team, collectors, context)?;
+    if reads.summary.ids > MOST_READS {
+        return Err(context.fail(format!("at most {MOST_READS} long reads can be assembled together; give fewer")));
+    }
+    Ok(Corrected { reads: Ok(reads), spectrum: Spectrum::default() })
+}
+
+fn correct(
+    context: &Context,
+    Corrected { reads, mut spectrum }: Corrected,
+    round: Round,
+    phase: Phase,
+) -> Result<Corrected> {
+    let Ok(reads) = reads else { return Ok(Corrected { reads, spectrum }) };
+    context.enter(0, phase);
+    let index = Index::new(context.team, reads, round, context)?;
+    if phase == CORRECT[0] {
+        spectrum = index.spectrum.clone();
+    }
+    let reads = match TooNoisy::check(&spectrum) {
+        Ok(()) => Ok(index.correct(context.team, context)?),
+        Err(reason) => Err(reason),
+    };
+    Ok(Corrected { reads, spectrum })
+}
+
+fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Result<Finished> {
+    let (team, summary) = (context.team, reads.summary);
+    context.enter(0, OVERLAP);
+    let graph = thresh_hifi::overlap(team, Index::new(team, reads, hifi::OVERLAPPING, context)?, context)?;
+    context.enter(0, LAYOUT);
+    let (graph_reads, lacking) = (graph.nodes, graph.bytes().saturating_sub(team.pool().limit()));
+    if team.rank() == 0 && lacking > 0 {
+        let (node, needed) = (context.node_id(), mebibytes(context.node.memory + lacking + lacking / 4));
+        return Err(context.fail(format!(
+            "node {node} needs {needed} of memory to lay out the graph of {graph_reads} reads; run again with more --memory or \
+             fewer --nodes"
+        )));
+    }
+    let tiles = Tiles::new(team, graph.lay_out(team)?, context.reads.batches)?;
+    context.enter(0, CONSENSUS);
+    let scan = |visit: &(dyn Fn(usize, &_) -> _ + Sync)| {
+        context.scan_reads(|_| true, || (), |(), number, batch| visit(number, batch)).map(drop)
+    };
+    let Spelt { sequences, figures } = thresh_hifi::spell(team, context.options, tiles, scan, context)?;
+    let used = HifiUse::new([summary.ids, summary.reads, graph_reads], &spectrum, &figures);
+    let mut statistics = Statistics { hifi: Some(used), libraries: vec![library(context)], ..Statistics::default() };
+    statistics.tally.spectrum = spectrum;
+    let graph = UnitigGraph::restore(team, HEADER_K, 0, |_| unreachable!("it has no parts"))?;
+    Ok(Finished::new(sequences, graph, figures.scale(), statistics))
+}
+
+fn library(Context { reads, .. }: &Context) -> Library {
+    let (lanes, summary) = (reads.lanes_given_as(GivenAs::Ordinary), reads.summary);
+    Library {
+        kind: Kind::Long,
+        used_for: UsedFor::Contigs,
+        lanes: lanes.into_iter().map(|lane| reads.lanes[lane].files.clone()).collect(),
+        reads: summary.reads,
+        bases: summary.bases,
+        read_lengths: vec![(summary.bases + summary.reads / 2) / summary.reads],
+        inserts: None,
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved(thresh_hifi::ReadsSummary, Spectrum);
+
+fn save(corrected: Corrected, slot: Slot) -> Result<Corrected> {
+    if let Corrected { reads: Ok(reads), spectrum } = &corrected {
+        slot.save(&Saved(reads.summary, spectrum.clone()), reads.parts(), |number| reads.part(number))?;
+    }
+    Ok(corrected)
+}
+
+fn load(team: &Team, checkpoint: Checkpoint) -> Result<Option<Corrected>> {
+    let Saved(summary, spectrum) = checkpoint.summary();
+    let reads =
+        Reads::restore(team, summary, checkpoint.share.len(), |index| (checkpoint.read)(checkpoint.share[index]))?;
+    if reads.is_none() && team.rank() == 0 {
+        tracing::warn!(
+            "the restored tokens fail their checksum, so they are made again; this is a bug or faulty memory"
+        );
+    }
+    Ok(reads.map(|reads| Corrected { reads: Ok(reads), spectrum }))
+}
+
+impl Watcher for Context<'_> {
+    fn expect(&self, units: usize) {
+        self.progress.expect(units);
+    }
+
+    fn advance(&self) {
+        self.progress.advance();
+    }
+
+    fn verify(&self, what: &str, found: u64, expected: u64) -> Result<()> {
+        Context::verify(self, what, found, expected)
+    }
+}

@@ -1,0 +1,220 @@
+//! Finds the overlaps, reduces the string graph at the reads' homes, and has the first node lay out what is left.
+
+use foldhash::HashMap;
+use thresh_exchange::{Result, Team};
+use thresh_rules::hifi::graph::{Graph, Node};
+use thresh_rules::hifi::layout::Draft;
+use thresh_rules::hifi::overlaps::{Arc, Container, distinct, irreducible};
+use thresh_rules::hifi::tiles::Voter;
+use thresh_rules::hifi::{ReadId, Vertex};
+use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, all_to_all, together};
+
+use crate::Watcher;
+use crate::index::Index;
+use crate::partners::Mapped;
+use crate::read_set::ReadSet;
+use crate::reads::{Homes, ReadsSummary};
+use crate::records::{Flat, Keyed, Of, Source, take_all, write_all};
+
+/// The words in the arcs of a read, for choosing the kind of exchange.
+const WORDS_FOR_READ: u64 = 40;
+
+/// What a thread may use without asking the pool.
+const THREAD_BYTES: u64 = 8 << 20;
+
+/// A read, and what its overlaps have shown.
+pub(crate) struct Found {
+    pub id: ReadId,
+    pub weight: u32,
+    pub source: Source,
+    /// As it would vote by itself.
+    pub voter: Voter,
+    containers: Vec<Container>,
+    arcs: Vec<(Vertex, Arc)>,
+}
+
+impl Record<'_> for Found {
+    fn write(&self, out: &mut Vec<Word>) {
+        (Of((self.id, self.weight)), self.source, Of(self.voter)).write(out);
+        write_all(&self.containers, out);
+        write_all(&self.arcs, out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let (Of((id, weight)), source, Of(voter)) = Record::take(words);
+        Self { id, weight, source, voter, containers: take_all(words), arcs: take_all(words) }
+    }
+}
+
+impl Found {
+    /// Its longest container among some reads.
+    pub fn container_among(&self, is_among: impl Fn(ReadId) -> bool) -> Option<Container> {
+        self.containers.iter().copied().find(|it| is_among(it.vertex.read()))
+    }
+}
+
+/// The corrected reads, and what is known of each.
+pub(crate) struct Overlapped {
+    pub summary: ReadsSummary,
+    pub homes: Homes,
+    /// The [`Stored`](crate::records::Stored) reads of each of this node's homes.
+    pub reads: Vec<RecordList>,
+    /// [`Found`] reads, of any homes.
+    pub found: Vec<RecordList>,
+}
+
+/// The reduced graph, on the first node.
+pub struct Reduced {
+    /// The number of its reads.
+    pub nodes: u64,
+    /// The number of its arcs.
+    pub arcs: u64,
+    inboxes: [Inbox; 2],
+    reads: Overlapped,
+}
+
+/// The drafts, on the first node.
+pub struct Layout {
+    pub(crate) drafts: Vec<Draft>,
+    pub(crate) reads: Overlapped,
+    /// What the drafts take.
+    pub(crate) memory: thresh_pool::Reservation,
+}
+
+/// Finds the overlaps of the reads, and reduces their graph.
+pub fn overlap(team: &Team, index: Index, watcher: &dyn Watcher) -> Result<Reduced> {
+    let (summary, homes, contained) = (index.summary, index.homes, ReadSet::new(index.summary.ids));
+    let Mapped { lists: found, reads } = index.map(team, watcher, |read, source, matches, out| {
+        let overlaps = read.overlaps(matches);
+        let own = (!overlaps.containers.is_empty()).then_some(&read.id);
+        overlaps.contained.iter().chain(own).for_each(|&id| contained.insert(id));
+        let (containers, arcs) = (overlaps.containers, overlaps.arcs);
+        Found { id: read.id, weight: read.weight, source, voter: read.voter(None), containers, arcs }.write(out);
+    })?;
+    let (contained, to_homes) = (contained.of_team(team)?, homes.layout(team, WORDS_FOR_READ * summary.reads));
+    let ([nodes, arcs], []) = together(team, [to_homes; 2], |[nodes, arcs]| {
+        arcs.map(found.iter().collect(), |list, arcs| {
+            let send = |nodes: &mut Outbox| {
+                Found::read_all(&list.read()?).try_for_each(|read| send_home(&read, &contained, homes, nodes, arcs))
+            };
+            nodes.with_outbox(send)
+        })?;
+        Ok([])
+    })?;
+    let (parts, onward) = all_to_all(team, to_homes, nodes.indices(), |home, outbox| {
+        let part =
+            Part::new(nodes.take(home)?.records().map(|Of(node)| node), arcs.take(home)?.records().map(|Of(arc)| arc));
+        part.tell_neighbours(homes, outbox)?;
+        let mut words = Vec::new();
+        write_all(&part.nodes, &mut words);
+        write_all(&part.arcs, &mut words);
+        Ok(RecordList::new(words, team.pool())?)
+    })?;
+    let to_first = BucketLayout::with_buckets(team, 1);
+    let (inboxes, [nodes, arcs]) = together(team, [to_first; 2], |[to_nodes, to_arcs]| {
+        let sent = to_arcs.map(parts.into_iter().enumerate().collect(), |(home, list), outbox| {
+            let mut words = &list.read()?[..];
+            let part = Part { nodes: take_all(&mut words), arcs: take_all(&mut words) };
+            to_nodes.with_outbox(|outbox| part.nodes.iter().try_for_each(|&node| outbox.send(0, &Of(node))))?;
+            let arcs = part.reduced(onward.take(home)?.records());
+            arcs.iter().try_for_each(|&arc| outbox.send(0, &Of(arc)))?;
+            Ok([part.nodes.len() as u64, arcs.len() as u64])
+        })?;
+        Ok([0, 1].map(|at| sent.iter().map(|it| it[at]).sum()))
+    })?;
+    Ok(Reduced { nodes, arcs, inboxes, reads: Overlapped { summary, homes, reads, found } })
+}
+
+/// Sends a read's weight to its container, or else the read itself and its arcs to their homes.
+fn send_home(read: &Found, contained: &ReadSet, homes: Homes, nodes: &mut Outbox, arcs: &mut Outbox) -> Result<()> {
+    let Found { id, weight, voter, .. } = *read;
+    if contained.contains(id) {
+        let container = read.container_among(|id| !contained.contains(id)).map(|it| it.vertex.read());
+        return container.map_or(Ok(()), |id| nodes.send(homes.of(id), &Of(Node { id, span: 0, weight })));
+    }
+    nodes.send(homes.of(id), &Of(Node { id, span: voter.span, weight }))?;
+    let among_nodes = read.arcs.iter().filter(|(_, arc)| !contained.contains(arc.to.read()));
+    let mut mirrored = among_nodes.flat_map(|&(from, arc)| [(from, arc), arc.mirrored(from)]);
+    mirrored.try_for_each(|arc| arcs.send(homes.of(arc.0.read()), &Of(arc)))
+}
+
+/// A vertex and its span, with the target and the overlap of each of its arcs.
+type Onward = Keyed<Of<(u32, u32)>, (u32, u32)>;
+
+/// The part of the graph that one home has, in order.
+struct Part {
+    nodes: Vec<Node>,
+    arcs: Vec<(Vertex, Arc)>,
+}
+
+impl Part {
+    /// A node may come several times, with parts of its weight.
+    fn new(nodes: impl Iterator<Item = Node>, arcs: impl Iterator<Item = (Vertex, Arc)>) -> Self {
+        let (mut nodes, mut given, mut arcs) = (Vec::from_iter(nodes), Vec::from_iter(arcs), Vec::new());
+        nodes.sort_unstable();
+        let merge = |all: Node, more: &Node| Node { weight: all.weight.saturating_add(more.weight), ..*more };
+        let nodes = nodes.chunk_by(|a, b| a.id == b.id).map(|parts| parts[1..].iter().fold(parts[0], merge)).collect();
+        given.sort_unstable_by_key(|it| it.0);
+        for of_vertex in given.chunk_by(|a, b| a.0 == b.0) {
+            let mut own = of_vertex.iter().map(|it| it.1).collect();
+            distinct(&mut own);
+            arcs.extend(own.into_iter().map(|arc| (of_vertex[0].0, arc)));
+        }
+        Self { nodes, arcs }
+    }
+
+    fn arcs(&self, from: Vertex) -> impl Iterator<Item = Arc> {
+        self.arcs[self.arcs.partition_point(|it| it.0 < from)..]
+            .iter()
+            .take_while(move |it| it.0 == from)
+            .map(|it| it.1)
+    }
+
+    /// Sends the arcs of each vertex to the homes of those that lead to it.
+    fn tell_neighbours(&self, homes: Homes, outbox: &mut Outbox) -> Result<()> {
+        for (node, is_reversed) in self.nodes.iter().flat_map(|node| [(node, false), (node, true)]) {
+            let vertex = Vertex::new(node.id, is_reversed);
+            let onward: Onward =
+                Keyed(Of((vertex.0, node.span)), self.arcs(vertex).map(|it| (it.to.0, it.overlap)).collect());
+            self.arcs(vertex.flipped()).try_for_each(|back| outbox.send(homes.of(back.to.read()), &onward))?;
+        }
+        Ok(())
+    }
+
+    fn reduced(&self, told: impl Iterator<Item = Onward>) -> Vec<(Vertex, Arc)> {
+        let told = HashMap::from_iter(told.map(|Keyed(Of((vertex, span)), arcs)| (vertex, (span, arcs))));
+        let onward =
+            |vertex: Vertex| (told[&vertex.0].0, told[&vertex.0].1.iter().map(|&(to, overlap)| (Vertex(to), overlap)));
+        let reduce = |all: &[(Vertex, Arc)]| {
+            let from = all[0].0;
+            irreducible(&Vec::from_iter(all.iter().map(|it| it.1)), onward).into_iter().map(move |arc| (from, arc))
+        };
+        self.arcs.chunk_by(|a, b| a.0 == b.0).flat_map(reduce).collect()
+    }
+}
+
+impl Reduced {
+    /// The memory that the first node needs of its pool for laying it out.
+    pub fn bytes(&self) -> u64 {
+        Graph::bytes(self.nodes, self.arcs).saturating_sub(THREAD_BYTES)
+    }
+
+    /// Lays it out. The other nodes go on at once.
+    pub fn lay_out(self, team: &Team) -> Result<Layout> {
+        let of_first = |number: u64| if team.rank() == 0 { number as usize } else { 0 };
+        let memory = team.pool().reserve(of_first(self.bytes()))?;
+        let (nodes, arcs) =
+            (gathered(&self.inboxes[0], of_first(self.nodes))?, gathered(&self.inboxes[1], of_first(self.arcs))?);
+        Ok(Layout { drafts: Graph::new(nodes, arcs).lay_out(), reads: self.reads, memory })
+    }
+}
+
+/// Empties the only bucket of an inbox, which has about so many records.
+pub(crate) fn gathered<T: Flat>(inbox: &Inbox, count: usize) -> Result<Vec<T>> {
+    let mut all = Vec::with_capacity(count);
+    inbox.buckets().drain(0, |records| {
+        all.extend(Of::read_all(records).map(|Of(value): Of<T>| value));
+        Ok(())
+    })?;
+    Ok(all)
+}

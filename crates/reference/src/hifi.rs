@@ -1,0 +1,218 @@
+//! Assembles accurate long reads alone, as [`thresh_rules::hifi`] describes. All reads and all seeds are in plain lists.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::convert::Infallible;
+
+use rayon::prelude::*;
+use thresh_dna::Spectrum;
+use thresh_reads::Batch;
+use thresh_rules::Options;
+use thresh_rules::format::{GFA_HEADER, Names};
+use thresh_rules::hifi::graph::{Graph, Node};
+use thresh_rules::hifi::layout::Draft;
+use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
+use thresh_rules::hifi::seeds::{Counted, GREATEST_COUNT, Place, seeds};
+use thresh_rules::hifi::spell::{Piece, Vote};
+use thresh_rules::hifi::tiles::Voter;
+use thresh_rules::hifi::{self, Bases, Cutter, Depth, Figures, Match, Read, ReadId, Round, Token, TooNoisy, Vertex};
+
+use crate::contigs::{Contig, Sequences};
+use crate::output::Assembly;
+
+/// The reads that are still in use.
+type Reads = BTreeMap<ReadId, Read>;
+
+/// A distinct read, as it was given.
+struct Given {
+    words: Vec<[u8; 8]>,
+    len: usize,
+    copies: u32,
+    tokens: Vec<Token>,
+}
+
+impl Given {
+    fn bases(&self) -> Bases<'_> {
+        Bases { words: &self.words, len: self.len }
+    }
+}
+
+/// Fills in the sequences and the spectrum of an assembly.
+pub(crate) fn assemble(batches: &[Batch], options: &Options) -> Result<Assembly, TooNoisy> {
+    let given = distinct_reads(batches);
+    let read = |(id, it): (ReadId, &Given)| (id, Read { id, weight: it.copies, skipped: 0, tokens: it.tokens.clone() });
+    let mut reads = Reads::from_iter((0..).zip(&given).map(read));
+    let spectrum = Index::new(&reads, hifi::ROUNDS[0]).spectrum();
+    TooNoisy::check(&spectrum)?;
+    for round in hifi::ROUNDS {
+        let corrected = Index::new(&reads, round).map(|read, matches, depth| read.corrected(matches, depth));
+        reads = corrected.into_iter().filter(|(_, read)| read.is_usable()).collect();
+    }
+    let overlaps = Index::new(&reads, hifi::OVERLAPPING).map(|read, matches, _| read.overlaps(matches));
+    let drafts = string_graph(&reads, &overlaps).lay_out();
+    let sequences = spell(&drafts, &reads, &overlaps, &given, options).in_order();
+    let (mut figures, mut gfa) = (Figures::default(), GFA_HEADER.to_vec());
+    for (name, contig) in (0..).zip(&sequences.contigs) {
+        // The reference has no use for the telomeres.
+        figures.add(contig.bases.len(), contig.total_count, contig.is_circular, [&[]; 2]);
+        let Ok(()) =
+            contig.header(name, sequences.k).write_path(&mut gfa, &Names::of_contigs(options), &[], |_, out| {
+                out.extend(contig.letters().take(if options.gfa { usize::MAX } else { 0 }));
+                Ok::<_, Infallible>(())
+            });
+    }
+    Ok(Assembly {
+        contigs: sequences.contigs_fasta(options),
+        alternates: Some(sequences.alternates_fasta(options)),
+        table: Some(sequences.table(figures.scale(), options)),
+        gfa: options.gfa.then_some(gfa),
+        spectrum,
+        ..Assembly::default()
+    })
+}
+
+/// The reads that are used, in the order of their ids.
+fn distinct_reads(batches: &[Batch]) -> Vec<Given> {
+    let cut = |batch: &Batch| {
+        let mut cutter = Cutter::default();
+        Vec::from_iter(batch.packed_reads().map(|read| {
+            let mut words = Vec::new();
+            let bases = Bases::pack(read.len(), |at| read.word(at), &mut words);
+            let (hash, len, tokens) = (bases.hash(), bases.len, cutter.cut(bases).tokens);
+            (hash, Given { words, len, copies: 1, tokens })
+        }))
+    };
+    let mut all: Vec<_> = batches.par_iter().flat_map_iter(cut).collect();
+    all.retain(|(_, read)| read.tokens.len() >= hifi::FEWEST_TOKENS);
+    all.par_sort_unstable_by(|a, b| (a.0, &a.1.tokens).cmp(&(b.0, &b.1.tokens)));
+    all.dedup_by(|later, earlier| {
+        let is_same = (later.0, &later.1.tokens) == (earlier.0, &earlier.1.tokens);
+        earlier.1.copies += u32::from(is_same);
+        is_same
+    });
+    all.into_iter().map(|(_, read)| read).collect()
+}
+
+/// The places of all seeds of one round.
+struct Index<'a> {
+    reads: &'a Reads,
+    round: Round,
+    places: HashMap<u64, Vec<Place>>,
+}
+
+impl<'a> Index<'a> {
+    fn new(reads: &'a Reads, round: Round) -> Self {
+        let mut places = HashMap::<u64, Vec<Place>>::new();
+        for read in reads.values() {
+            for seed in seeds(&read.tokens, round.seed_len) {
+                places.entry(seed.key).or_default().push(Place { read: read.id, at: seed.at });
+            }
+        }
+        places.values_mut().for_each(|places| places.sort_unstable());
+        Self { reads, round, places }
+    }
+
+    fn count(&self, key: u64) -> u32 {
+        self.places[&key].len().min(GREATEST_COUNT as usize) as u32
+    }
+
+    fn spectrum(&self) -> Spectrum {
+        let mut spectrum = Spectrum::default();
+        self.places.keys().for_each(|&key| spectrum.add(self.count(key).into(), 1));
+        spectrum
+    }
+
+    /// Gives `work` each read that thinning leaves, with its matches.
+    fn map<T: Send>(&self, work: impl Fn(&Read, &[Match], Depth) -> T + Sync) -> BTreeMap<ReadId, T> {
+        let (depth, seed_len) = (Depth::of(&self.spectrum()), self.round.seed_len);
+        let both_strands = |read: &Read| [read.tokens.clone(), hifi::flipped(&read.tokens).collect()];
+        let strands: HashMap<_, _> = self.reads.values().map(|read| (read.id, both_strands(read))).collect();
+        let tokens_of = |vertex: Vertex| &strands[&vertex.read()][usize::from(vertex.is_reversed())][..];
+        let listed = |key| &self.places[&key][..depth.listed(self.count(key))];
+        let one = |(&id, read): (&ReadId, &Read)| {
+            let all =
+                seeds(&read.tokens, seed_len).into_iter().map(|seed| Counted { seed, count: self.count(seed.key) });
+            let mut counted = Vec::from_iter(all.filter(|it| it.count > 1));
+            counted.sort_unstable_by_key(|it| it.seed.at);
+            let read = Read { weight: self.round.weight(read, &counted, depth)?, ..read.clone() };
+            let chosen = depth.choose(&counted);
+            let matches = hifi::matches(&read.tokens, (&chosen, seed_len), &depth.hits(id, &chosen, listed), tokens_of);
+            Some((id, work(&read, &matches, depth)))
+        };
+        self.reads.par_iter().filter_map(one).collect()
+    }
+}
+
+/// The longest container of a read among some reads.
+fn container_among(overlaps: &Overlaps, is_among: impl Fn(ReadId) -> bool) -> Option<Container> {
+    overlaps.containers.iter().copied().find(|it| is_among(it.vertex.read()))
+}
+
+fn string_graph(reads: &Reads, overlaps: &BTreeMap<ReadId, Overlaps>) -> Graph {
+    let node = |read: &Read| (read.id, Node { id: read.id, span: hifi::span(&read.tokens), weight: read.weight });
+    let mut nodes = BTreeMap::from_iter(reads.values().filter(|it| overlaps[&it.id].containers.is_empty()).map(node));
+    overlaps.values().flat_map(|it| &it.contained).for_each(|id| _ = nodes.remove(id));
+    let mut arcs = BTreeMap::<Vertex, Vec<Arc>>::new();
+    for (id, found) in overlaps {
+        if let Some(container) = container_among(found, |id| nodes.contains_key(&id)) {
+            let Node { weight, .. } = nodes.get_mut(&container.vertex.read()).expect("it is among them");
+            *weight = weight.saturating_add(reads[id].weight);
+        }
+        let among_nodes =
+            found.arcs.iter().filter(|(_, arc)| nodes.contains_key(id) && nodes.contains_key(&arc.to.read()));
+        for (from, arc) in among_nodes.flat_map(|&(from, arc)| [(from, arc), arc.mirrored(from)]) {
+            arcs.entry(from).or_default().push(arc);
+        }
+    }
+    arcs.values_mut().for_each(distinct);
+    let onward = |vertex: Vertex| {
+        (nodes[&vertex.read()].span, arcs.get(&vertex).into_iter().flatten().map(|arc| (arc.to, arc.overlap)))
+    };
+    let needed =
+        arcs.iter().flat_map(|(&from, arcs)| irreducible(arcs, onward).into_iter().map(move |arc| (from, arc)));
+    Graph::new(nodes.values().copied().collect(), needed.collect())
+}
+
+fn spell(
+    drafts: &[Draft],
+    reads: &Reads,
+    overlaps: &BTreeMap<ReadId, Overlaps>,
+    given: &[Given],
+    options: &Options,
+) -> Sequences {
+    let members = HashSet::<ReadId>::from_iter(drafts.iter().flat_map(|it| &it.members).map(|it| it.entry.to.read()));
+    let mut voters = HashMap::<ReadId, Vec<(&Read, Voter)>>::new();
+    for read in reads.values() {
+        let container = container_among(&overlaps[&read.id], |id| members.contains(&id));
+        if container.is_some() || members.contains(&read.id) {
+            let voter = read.voter(container);
+            voters.entry(voter.container.vertex.read()).or_default().push((read, voter));
+        }
+    }
+    let mut sequences = Sequences { k: hifi::HEADER_K, contigs: Vec::new(), alternates: Vec::new(), scaffolds: None };
+    for draft in drafts {
+        let tiles = Vec::from_iter(draft.tiles()).into_par_iter().map_init(Cutter::default, |cutter, (tile, seats)| {
+            let mut votes = Vec::new();
+            for seat in seats {
+                for &(&Read { id, weight, .. }, voter) in &voters[&seat.vertex.read()] {
+                    let bases = given[id as usize].bases();
+                    votes.extend(seat.ballot(voter).map(|ballot| Vote { id, weight, ballot, bases }));
+                }
+            }
+            tile.spell(|id| &reads[&id].tokens, &votes, cutter)
+        });
+        let mut pieces = vec![Piece::default()];
+        for mut more in tiles.collect::<Vec<_>>() {
+            let (last, first) = (pieces.last_mut().expect("there is a first"), more.remove(0));
+            last.bases.extend(first.bases);
+            last.read_bases += first.read_bases;
+            pieces.extend(more);
+        }
+        let is_circular = draft.is_circular && pieces.len() == 1;
+        for Piece { bases, read_bases } in pieces.into_iter().filter(|it| hifi::is_written(it.bases.len(), options)) {
+            let total_count = hifi::total_count(bases.len(), read_bases);
+            let list = if draft.is_alternate { &mut sequences.alternates } else { &mut sequences.contigs };
+            list.push(Contig { bases, total_count, is_circular, ..Contig::default() });
+        }
+    }
+    sequences
+}

@@ -1,0 +1,142 @@
+//! Cleans the string graph of tips, bubbles and short overlaps, and opens its loops of one copy.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::Vertex;
+use super::graph::Graph;
+
+/// A dead end of so many reads is a tip.
+const TIP_READS: usize = 4;
+/// A bubble has at most so many reads while short overlaps are still in the graph, and afterwards.
+const BUBBLE_READS: [usize; 2] = [30, 5000];
+/// A dead end of this weight is no part of a bubble unless the other ways do part and meet again.
+const HEAVY_END: u64 = 30;
+
+/// The best way found so far from a bubble's source to a vertex.
+#[derive(Clone, Copy)]
+struct Way {
+    /// The arcs into the vertex that have yet to be followed.
+    missing: usize,
+    weight: u64,
+    from: Vertex,
+}
+
+impl Graph {
+    pub(super) fn clean(&mut self) {
+        let [small, large] = BUBBLE_READS;
+        self.tidy(small);
+        for percent in [30, 50, 70, 85] {
+            self.unlink_all(|graph, from, arc| {
+                [from, arc.to.flipped()].iter().all(|&end| graph.is_beaten(end, arc.overlap, percent))
+            });
+            self.tidy(small);
+        }
+        self.open_loops();
+        self.tidy(large);
+        for percent in [30, 50] {
+            self.unlink_all(|graph, from, arc| graph.is_beaten(from, arc.overlap, percent));
+            self.tidy(large);
+        }
+    }
+
+    /// Whether an overlap is below some percentage of the longest one of a vertex.
+    fn is_beaten(&self, from: Vertex, overlap: u32, percent: u64) -> bool {
+        self.arcs(from).first().is_some_and(|best| 100 * u64::from(overlap) < percent * u64::from(best.overlap))
+    }
+
+    fn tidy(&mut self, bubble_reads: usize) {
+        while self.remove_tips() | self.pop_bubbles(bubble_reads) {}
+    }
+
+    /// Removes the tips that have a rival, the lightest first. Says whether there were any.
+    fn remove_tips(&mut self) -> bool {
+        let tip = |graph: &Self, start| Vec::from_iter(graph.walk(start).take(TIP_READS + 1));
+        let open = self.vertices().filter(|&it| self.entries(it) == 0 && !self.arcs(it).is_empty());
+        let mut starts = Vec::from_iter(open.map(|start| (self.weight(&tip(self, start)), start)));
+        starts.sort_unstable();
+        let mut has_changed = false;
+        for (_, start) in starts {
+            let path = tip(self, start);
+            let onward = self.arcs(path[path.len() - 1]);
+            if path.len() <= TIP_READS && !onward.is_empty() && onward.iter().all(|arc| self.entries(arc.to) > 1) {
+                path.into_iter().for_each(|vertex| self.remove(vertex));
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+
+    /// Keeps the heaviest way through each bubble. Says whether there were any.
+    fn pop_bubbles(&mut self, most_reads: usize) -> bool {
+        let mut has_changed = false;
+        for source in self.vertices() {
+            if self.arcs(source).len() < 2 {
+                continue;
+            }
+            let Some((sink, mut ways)) = self.bubble(source, most_reads) else { continue };
+            let mut at = sink;
+            while at != source {
+                let from = ways.remove(&at).expect("the way leads back to the source").from;
+                let others = Vec::from_iter(self.arcs(from).iter().map(|arc| arc.to).filter(|&to| to != at));
+                others.into_iter().for_each(|to| self.unlink(from, to));
+                at = from;
+            }
+            ways.into_keys().filter(|&it| it != source).for_each(|vertex| self.remove(vertex));
+            has_changed = true;
+        }
+        has_changed
+    }
+
+    /// Where all walks from a fork meet again, but for those that end, and the best way to each vertex before that.
+    fn bubble(&self, source: Vertex, most_reads: usize) -> Option<(Vertex, BTreeMap<Vertex, Way>)> {
+        let mut ways = BTreeMap::from([(source, Way { missing: 0, weight: 0, from: source })]);
+        let (mut ready, mut waiting, mut heaviest_end) = (VecDeque::from([source]), 0, 0);
+        loop {
+            let from = ready.pop_front().filter(|_| ways.len() <= most_reads)?;
+            for to in self.arcs(from).iter().map(|arc| arc.to) {
+                if to == source || ways.contains_key(&to.flipped()) {
+                    return None;
+                }
+                let weight = ways[&from].weight + u64::from(self.node(to).weight);
+                waiting += usize::from(!ways.contains_key(&to));
+                let way = ways.entry(to).or_insert(Way { missing: self.entries(to), weight, from });
+                *way = Way {
+                    missing: way.missing - 1,
+                    ..if weight > way.weight { Way { weight, from, ..*way } } else { *way }
+                };
+                if way.missing == 0 {
+                    waiting -= 1;
+                    match self.arcs(to) {
+                        [] => heaviest_end = heaviest_end.max(way.weight),
+                        _ => ready.push_back(to),
+                    }
+                }
+            }
+            if let (Some(&sink), 1, 0) = (ready.front(), ready.len(), waiting) {
+                let is_fork = heaviest_end > ways[&sink].weight || heaviest_end > HEAVY_END && self.entries(sink) < 2;
+                return (!is_fork).then_some((sink, ways));
+            }
+        }
+    }
+
+    /// The weight of a path, and the compressed bases by which its reads advance.
+    fn size(&self, path: &[Vertex]) -> [u128; 2] {
+        let advance =
+            |&it: &Vertex| self.node(it).span.saturating_sub(self.arcs(it).first().map_or(0, |arc| arc.overlap));
+        [self.weight(path).into(), path.iter().map(advance).map(u128::from).sum()]
+    }
+
+    /// Opens each loop that is no deeper than the genome, so that it is passed once.
+    fn open_loops(&mut self) {
+        let unitigs = self.unitigs();
+        let genome = unitigs.iter().map(|path| self.size(path)).fold([0; 2], |a, b| [a[0] + b[0], a[1] + b[1]]);
+        let is_single_loop = |path: &&Vec<Vertex>| {
+            let (first, last, [weight, len]) = (path[0], path[path.len() - 1], self.size(path));
+            let is_loop = self.arcs(last).len() == 2 && self.entries(first) == 2 && self.arc(last, first).is_some();
+            path.len() > TIP_READS && is_loop && 10 * weight * genome[1] <= 14 * genome[0] * len
+        };
+        for path in Vec::from_iter(unitigs.iter().filter(is_single_loop)) {
+            self.unlink(path[path.len() - 1], path[0]);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! What is counted of the finished contigs.
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::Spectrum;
+
+use super::HEADER_K;
+use crate::format::SequenceHeader;
+use crate::table::DepthScale;
+
+/// So many bases at an end are searched for a telomere.
+pub const END_BASES: usize = 1000;
+/// The units that the telomeres of plants, of vertebrates and fungi, of insects and of nematodes begin with.
+const TELOMERE_UNITS: [&[u8]; 4] = [&[1, 1, 1, 3, 0, 0, 0], &[1, 1, 1, 3, 0, 0], &[1, 1, 3, 0, 0], &[2, 1, 1, 3, 0, 0]];
+/// A telomere has at least so many bases in units that another follows.
+const LEAST_TELOMERE_BASES: usize = 150;
+
+/// The totals of some contigs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Figures {
+    /// Their bases by the mean count of their k-mers, in tenths.
+    depths: Spectrum,
+    /// Those that are circles.
+    pub circles: u64,
+    /// Those with no telomere, with one, and with two.
+    pub with_telomeres: [u64; 3],
+}
+
+fn begins_with_telomere(bases: &[u8]) -> bool {
+    let in_array =
+        |unit: &[u8]| bases.windows(2 * unit.len()).filter(|two| two.chunks(unit.len()).all(|it| it == unit)).count();
+    TELOMERE_UNITS.iter().any(|unit| in_array(unit) * unit.len() >= LEAST_TELOMERE_BASES)
+}
+
+impl Figures {
+    /// Adds a contig. `starts` has up to [`END_BASES`] from the start of each of its strands.
+    pub fn add(&mut self, len: usize, total_count: u64, is_circular: bool, starts: [&[u8]; 2]) {
+        let header = SequenceHeader { name: 0, len: len as u64, total_count, k: HEADER_K };
+        self.depths.add(header.mean_count_tenths(), header.len);
+        self.circles += u64::from(is_circular);
+        self.with_telomeres[starts.into_iter().filter(|start| begins_with_telomere(start)).count()] += 1;
+    }
+
+    /// Adds other contigs.
+    pub fn merge(mut self, other: Self) -> Self {
+        self.depths.merge(&other.depths);
+        let with_telomeres = [0, 1, 2].map(|at| self.with_telomeres[at] + other.with_telomeres[at]);
+        Self { circles: self.circles + other.circles, with_telomeres, ..self }
+    }
+
+    /// The scale of the counts, once all contigs have been added. One copy has the depth of their median base.
+    pub fn scale(&self) -> DepthScale {
+        let (all, mut passed) = (self.depths.at_least(0), 0);
+        let median = self.depths.rows().find(|&(_, bases)| {
+            passed += bases;
+            2 * passed > all
+        });
+        DepthScale { copy_tenths: median.map_or(0, |row| row.0), read_bases: 1, solid_occurrences: 1 }
+    }
+}

@@ -1,0 +1,157 @@
+//! The string graph of the reads that no other contains, once its transitive arcs are gone.
+//!
+//! Within the graph, reads are numbered by their positions among its own. Nothing is ever deleted, so that what cleaning has
+//! removed can be brought back and be laid out in its turn.
+
+use super::overlaps::Arc;
+use super::{ReadId, Vertex};
+
+/// A read of the graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node {
+    /// Its id among all reads.
+    pub id: ReadId,
+    /// Its compressed bases.
+    pub span: u32,
+    /// The sum of its own [weight](super::Read::weight) and of those of the reads that it contains.
+    pub weight: u32,
+}
+
+/// The graph. Each arc has its mirror image on the other strand.
+pub struct Graph {
+    nodes: Vec<Node>,
+    is_alive: Vec<bool>,
+    /// Those of each vertex are together. The ones that are in use come first, the longest overlap first.
+    arcs: Vec<Arc>,
+    /// For each vertex, where its arcs begin, how many it has, and how many are in use.
+    lists: Vec<(u32, u8, u8)>,
+}
+
+impl Graph {
+    /// The memory that laying out takes at most, for so many reads and arcs.
+    pub fn bytes(nodes: u64, arcs: u64) -> u64 {
+        80 * nodes + 28 * arcs
+    }
+
+    /// Takes the reads and their [irreducible](super::overlaps::irreducible) arcs, in any order. An arc stays if its mirror image has.
+    pub fn new(mut nodes: Vec<Node>, mut given: Vec<(Vertex, Arc)>) -> Self {
+        nodes.sort_unstable();
+        // Ids are spread evenly, so this finds a read among a few.
+        let mut starts = vec![0; nodes.last().map_or(0, |last| last.id as usize / 64) + 2];
+        nodes.iter().for_each(|node| starts[node.id as usize / 64 + 1] += 1);
+        (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
+        let renumbered = |vertex: Vertex| {
+            let start: usize = starts[vertex.read() as usize / 64];
+            let index = start + nodes[start..].iter().position(|it| it.id == vertex.read()).expect("it is a node");
+            Vertex::new(index as u32, vertex.is_reversed())
+        };
+        given.sort_unstable_by_key(|&(from, arc)| (from, std::cmp::Reverse(arc.overlap), arc.to));
+        let mut lists = vec![(0, 0, 0); 2 * nodes.len()];
+        for (at, (from, _)) in (0..given.len() as u32).zip(&given).rev() {
+            let list: &mut (u32, u8, u8) = &mut lists[renumbered(*from).index()];
+            *list = (at, list.1 + 1, list.1 + 1);
+        }
+        let arcs = given.iter().map(|&(_, arc)| Arc { to: renumbered(arc.to), ..arc }).collect();
+        let mut graph = Self { is_alive: vec![true; nodes.len()], nodes, arcs, lists };
+        let is_mirrored = |graph: &Self, from: Vertex, arc: &Arc| graph.arc(arc.to.flipped(), from.flipped()).is_some();
+        graph.unlink_all(|graph, from, arc| !is_mirrored(graph, from, arc));
+        graph.lists.iter_mut().for_each(|list| list.1 = list.2);
+        graph
+    }
+
+    pub(super) fn node(&self, vertex: Vertex) -> Node {
+        self.nodes[vertex.read() as usize]
+    }
+
+    /// Both strands of all reads, whether they have been removed or not.
+    pub(super) fn vertices(&self) -> impl Iterator<Item = Vertex> + use<> {
+        (0..self.lists.len() as u32).map(Vertex)
+    }
+
+    #[inline]
+    pub(super) fn arcs(&self, from: Vertex) -> &[Arc] {
+        let (start, _, used) = self.lists[from.index()];
+        &self.arcs[start as usize..][..used.into()]
+    }
+
+    /// The number of arcs that lead to a vertex.
+    pub(super) fn entries(&self, to: Vertex) -> usize {
+        self.lists[to.flipped().index()].2.into()
+    }
+
+    pub(super) fn arc(&self, from: Vertex, to: Vertex) -> Option<Arc> {
+        self.arcs(from).iter().copied().find(|arc| arc.to == to)
+    }
+
+    /// Removes an arc and its mirror image.
+    pub(super) fn unlink(&mut self, from: Vertex, to: Vertex) {
+        for (from, to) in [(from, to), (to.flipped(), from.flipped())] {
+            if let Some(at) = self.arcs(from).iter().position(|arc| arc.to == to) {
+                let (start, _, used) = &mut self.lists[from.index()];
+                self.arcs[*start as usize..][at..usize::from(*used)].rotate_left(1);
+                *used -= 1;
+            }
+        }
+    }
+
+    /// Removes the arcs that a test picks. It sees the graph as it was before.
+    pub(super) fn unlink_all(&mut self, is_doomed: impl Fn(&Self, Vertex, &Arc) -> bool) {
+        let mut doomed = Vec::new();
+        for from in self.vertices() {
+            doomed.extend(self.arcs(from).iter().filter(|arc| is_doomed(self, from, arc)).map(|arc| (from, arc.to)));
+        }
+        doomed.into_iter().for_each(|(from, to)| self.unlink(from, to));
+    }
+
+    /// Removes a read, given either of its strands.
+    pub(super) fn remove(&mut self, vertex: Vertex) {
+        for from in [vertex, vertex.flipped()] {
+            while let Some(arc) = self.arcs(from).last() {
+                self.unlink(from, arc.to);
+            }
+        }
+        self.is_alive[vertex.read() as usize] = false;
+    }
+
+    /// Leaves just the reads that have been removed, with all arcs that they had among each other.
+    pub(super) fn invert(&mut self) {
+        self.is_alive.iter_mut().for_each(|is_alive| *is_alive ^= true);
+        for vertex in self.vertices() {
+            let (start, all, _) = self.lists[vertex.index()];
+            let is_used = |arc: &Arc| self.is_alive[vertex.read() as usize] && self.is_alive[arc.to.read() as usize];
+            let arcs = &mut self.arcs[start as usize..][..all.into()];
+            arcs.sort_unstable_by_key(|arc| (!is_used(arc), std::cmp::Reverse(arc.overlap), arc.to));
+            self.lists[vertex.index()].2 = arcs.iter().filter(|arc| is_used(arc)).count() as u8;
+        }
+    }
+
+    /// The path from a vertex for as long as it does not branch.
+    pub(super) fn walk(&self, start: Vertex) -> impl Iterator<Item = Vertex> {
+        std::iter::successors(Some(start), move |&at| match self.arcs(at) {
+            [arc] if self.entries(arc.to) == 1 && arc.to.read() != start.read() => Some(arc.to),
+            _ => None,
+        })
+    }
+
+    /// All paths that do not branch, each on one strand.
+    pub(super) fn unitigs(&self) -> Vec<Vec<Vertex>> {
+        let (mut is_left, mut unitigs) = (self.is_alive.clone(), Vec::new());
+        for vertex in self.vertices().step_by(2) {
+            if std::mem::take(&mut is_left[vertex.read() as usize]) {
+                let mut claim = |it: &Vertex| std::mem::take(&mut is_left[it.read() as usize]);
+                let mut path =
+                    Vec::from_iter(self.walk(vertex.flipped()).skip(1).take_while(&mut claim).map(Vertex::flipped));
+                path.reverse();
+                path.push(vertex);
+                path.extend(self.walk(vertex).skip(1).take_while(claim));
+                path.shrink_to_fit();
+                unitigs.push(path);
+            }
+        }
+        unitigs
+    }
+
+    pub(super) fn weight(&self, path: &[Vertex]) -> u64 {
+        path.iter().map(|&vertex| u64::from(self.node(vertex).weight)).sum()
+    }
+}

@@ -1,0 +1,83 @@
+//! Lays the reads of the cleaned graph out as drafts of contigs.
+
+use std::cmp::Reverse;
+
+use super::Vertex;
+use super::graph::Graph;
+use super::overlaps::Arc;
+
+/// A path of fewer reads than this, with those that they contain, is left out.
+const LEAST_WEIGHT: u64 = 3;
+
+/// A read in a draft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its strand, and how it overlaps the member before it. The first member of a circle overlaps the last.
+    pub entry: Arc,
+    /// Its compressed bases.
+    pub span: u32,
+    /// As in the graph.
+    pub weight: u32,
+}
+
+/// A path of reads that is to be spelt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Draft {
+    /// The reads, in order.
+    pub members: Vec<Member>,
+    /// Whether the last leads to the first.
+    pub is_circular: bool,
+    /// Whether it is written to `alternates.fa`.
+    pub is_alternate: bool,
+}
+
+/// The compressed bases before each of some consecutive members.
+pub(super) fn positions(members: &[Member]) -> Vec<i64> {
+    let advance = |two: &[Member]| i64::from(two[0].span) - i64::from(two[1].entry.overlap);
+    let mut positions = vec![0];
+    members.windows(2).for_each(|two| positions.push(positions[positions.len() - 1] + advance(two)));
+    positions
+}
+
+impl Draft {
+    /// Its compressed bases.
+    pub fn span(&self) -> i64 {
+        self.members.iter().map(|it| i64::from(it.span) - i64::from(it.entry.overlap)).sum()
+    }
+}
+
+impl Graph {
+    /// Cleans the graph and gives its paths, the longest first. After them come the alternates: the paths of what cleaning has removed.
+    pub fn lay_out(mut self) -> Vec<Draft> {
+        self.clean();
+        let mut drafts = self.drafts(false);
+        self.invert();
+        self.clean();
+        drafts.extend(self.drafts(true));
+        drafts
+    }
+
+    fn drafts(&self, is_alternate: bool) -> Vec<Draft> {
+        let is_kept = |path: &Vec<Vertex>| self.weight(path) >= LEAST_WEIGHT && (path.len() > 1 || !is_alternate);
+        let paths = self.unitigs().into_iter().filter(is_kept);
+        let mut drafts = Vec::from_iter(paths.map(|path| self.draft(&path, is_alternate)));
+        drafts.sort_by_cached_key(|draft| Reverse(draft.span()));
+        drafts
+    }
+
+    fn draft(&self, path: &[Vertex], is_alternate: bool) -> Draft {
+        let (first, last) = (path[0], path[path.len() - 1]);
+        let closing = self.arc(last, first).filter(|_| self.arcs(last).len() == 1 && self.entries(first) == 1);
+        let entries = path.windows(2).map(|two| self.arc(two[0], two[1]).expect("it is a path"));
+        let member = |arc: Arc| {
+            let node = self.node(arc.to);
+            Member {
+                entry: Arc { to: Vertex::new(node.id, arc.to.is_reversed()), ..arc },
+                span: node.span,
+                weight: node.weight,
+            }
+        };
+        let entries = [closing.unwrap_or(Arc { to: first, ..Arc::default() })].into_iter().chain(entries);
+        Draft { members: entries.map(member).collect(), is_circular: closing.is_some(), is_alternate }
+    }
+}

@@ -1,0 +1,120 @@
+//! How accurate long reads, such as PacBio's HiFi, are assembled alone. No k-mers are counted, and reads are never aligned.
+//!
+//! 1. **Cut** ([`tokens`]). Minimizers cut each read into *tokens* of about 115 bases. Reads are numbered in the order of a hash of
+//!    their bases, so every tie is decided by content.
+//! 2. **Find partners** ([`seeds`]). A *seed* is a run of a few tokens. All are counted, each read chooses about ten rare ones, and
+//!    the reads that share those are its *partners*.
+//! 3. **Correct** (`correct`). A read is [compared](matches) with each partner. Those of its own copy and haplotype outvote its
+//!    errors, and expose chimeras. Steps 2 and 3 are done once for each of the [`ROUNDS`].
+//! 4. **Overlap** ([`overlaps`]). Step 2 is done once more. The matches without a conflict make a string [`graph`].
+//! 5. **Lay out** ([`layout`]). The graph is cleaned, and its paths are the *drafts* of the contigs and the alternates.
+//! 6. **Spell** ([`spell`]). A draft is divided into [`tiles`], and the uncorrected reads of each vote on its bases.
+//!
+//! Each step but the fifth is a function of one read, one seed, one read with its partners, or one tile.
+
+mod bases;
+mod clean;
+mod compare;
+mod consensus;
+mod correct;
+mod figures;
+pub mod graph;
+pub mod layout;
+pub mod overlaps;
+pub mod seeds;
+pub mod spell;
+mod survey;
+pub mod tiles;
+pub mod tokens;
+
+pub use self::bases::Bases;
+pub use self::compare::{Match, matches};
+pub use self::figures::{END_BASES, Figures};
+pub use self::seeds::Depth;
+pub use self::survey::{HEADER_K, NO_CONTIGS, TooNoisy, applies, is_written, shared_per_mille, total_count};
+pub use self::tokens::{Cut, Cutter, Token, flipped, span};
+
+/// The rounds of correction. Short seeds survive the errors of uncorrected reads, and long ones tell more repeats apart.
+pub const ROUNDS: [Round; 2] = [Round { seed_len: 4, thins: false }, Round { seed_len: 12, thins: true }];
+/// The round that finds the overlaps.
+pub const OVERLAPPING: Round = Round { seed_len: 8, thins: false };
+/// A read with fewer tokens is not used.
+pub const FEWEST_TOKENS: usize = 8;
+/// So many distinct reads can be assembled.
+pub const MOST_READS: u64 = 1 << 31;
+
+/// How the reads find their partners once.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct Round {
+    /// The tokens in a seed.
+    pub seed_len: usize,
+    /// Whether deep molecules are [thinned](Depth::thinned).
+    pub thins: bool,
+}
+
+impl Round {
+    /// The weight that a read with these seeds has from now on, unless thinning removes it.
+    pub fn weight(self, read: &Read, counted: &[seeds::Counted], depth: Depth) -> Option<u32> {
+        let factor = if self.thins { depth.thinned(read.id, counted) } else { 1 };
+        (factor > 0).then(|| read.weight.saturating_mul(factor))
+    }
+}
+
+/// The position of a read among the distinct ones that are used, in the order of their [hashes](Bases::hash) and then their tokens.
+pub type ReadId = u32;
+
+/// A read, as the rounds pass it on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Read {
+    /// Its id.
+    pub id: ReadId,
+    /// The number of reads that it stands for: itself, any with the same bases, and those that thinning has removed.
+    pub weight: u32,
+    /// The compressed bases that correction has cut off before its first token.
+    pub skipped: u32,
+    /// Its tokens.
+    pub tokens: Vec<Token>,
+}
+
+impl Read {
+    /// Whether it is used any further.
+    pub fn is_usable(&self) -> bool {
+        self.tokens.len() >= FEWEST_TOKENS
+    }
+}
+
+/// One strand of a read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Vertex(pub u32);
+
+impl Vertex {
+    /// The read as it was given, or its other strand.
+    #[inline]
+    pub fn new(read: ReadId, is_reversed: bool) -> Self {
+        Self(2 * read + u32::from(is_reversed))
+    }
+
+    /// The read.
+    #[inline]
+    pub fn read(self) -> ReadId {
+        self.0 / 2
+    }
+
+    /// Whether it is the other strand than was given.
+    #[inline]
+    pub fn is_reversed(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// The opposite strand.
+    #[inline]
+    pub fn flipped(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
+    /// Its position in a list that has both strands of each read.
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}

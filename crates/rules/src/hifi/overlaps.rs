@@ -1,0 +1,151 @@
+//! The overlaps of corrected reads, and which of them the string graph needs.
+
+use std::cmp::Reverse;
+
+use super::compare::{GIVE_UP, Match};
+use super::{Read, ReadId, Token, Vertex, span};
+
+/// The least overlap, in compressed bases.
+const LEAST_OVERLAP: u32 = 700;
+/// A contained read remembers so many of its containers.
+const MOST_CONTAINERS: usize = 6;
+/// An end of a read keeps so many arcs, which bounds the size of the graph. One that has more ends a contig in any case.
+pub const MOST_ARCS: usize = 8;
+/// Two ways to the same read are the same if their lengths differ by less than this.
+const FUZZ: i64 = 1000;
+
+/// That the end of one read overlaps the start of another. Their *joint* is a cut that both have, in the middle of the overlap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Arc {
+    /// The second read.
+    pub to: Vertex,
+    /// The compressed bases that the first has after the joint, and the second before it.
+    pub overlap: u32,
+    /// The tokens that the first has after the joint.
+    pub after: u16,
+    /// Those that the second has before it.
+    pub before: u16,
+}
+
+impl Arc {
+    /// The same overlap on the other strand, with the vertex that it then comes from.
+    pub fn mirrored(self, from: Vertex) -> (Vertex, Self) {
+        (self.to.flipped(), Self { to: from.flipped(), after: self.before, before: self.after, ..self })
+    }
+}
+
+/// A read that contains another, on the strand of that one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Container {
+    /// That read and strand.
+    pub vertex: Vertex,
+    /// The compressed bases that it has before the other begins.
+    pub offset: u32,
+}
+
+/// What a read's matches without a conflict have shown.
+#[derive(Debug, Default)]
+pub struct Overlaps {
+    /// The longest reads that contain it, the longest first.
+    pub containers: Vec<Container>,
+    /// The reads that it contains.
+    pub contained: Vec<ReadId>,
+    /// The arcs from either of its strands, unless it is contained.
+    pub arcs: Vec<(Vertex, Arc)>,
+}
+
+/// What the read and the partner have before their first shared token, and after their last.
+type Hangs<'a> = [[&'a [Token]; 2]; 2];
+
+impl<'a> Match<'a> {
+    fn hangs(&self, own: &'a [Token]) -> Hangs<'a> {
+        let ([first, last], [other_first, other_last]) =
+            (self.own.map(|it| it as usize), self.other.map(|it| it as usize));
+        [[&own[..first], &self.tokens[..other_first]], [&own[last + 1..], &self.tokens[other_last + 1..]]]
+    }
+
+    /// Whether the two differ anywhere in tokens of which none is weak.
+    fn has_conflict(&self, own: &[Token]) -> bool {
+        let is_sure = |tokens: &[Token]| !tokens.iter().any(|token| token.is_weak());
+        let clashes = |[mine, theirs]: [&[Token]; 2]| {
+            !mine.is_empty() && !theirs.is_empty() && is_sure(if span(theirs) < span(mine) { theirs } else { mine })
+        };
+        self.tails.iter().any(|&tail| tail > GIVE_UP)
+            || self.differences.iter().any(|it| is_sure(it.of_own(own)) && is_sure(it.of_other(self.tokens)))
+            || self.hangs(own).into_iter().any(clashes)
+    }
+
+    /// The tokens before the joint, in the read and in the partner.
+    fn joint(&self) -> [usize; 2] {
+        let middle = (self.own[0] + self.own[1]).div_ceil(2);
+        let [at, there, len] = self.runs().take_while(|run| run[0] <= middle).last().expect("a run begins the match");
+        let within = (middle - at).min(len);
+        [(at + within) as usize, (there + within) as usize]
+    }
+}
+
+/// The arc from one read to another, given their tokens and how many of those lie before the joint.
+fn arc([first, second]: [&[Token]; 2], [at, there]: [usize; 2], to: Vertex) -> Arc {
+    let overlap = span(&first[at..]) + span(&second[..there]);
+    Arc { to, overlap, after: (first.len() - at) as u16, before: there as u16 }
+}
+
+impl Read {
+    /// Finds the overlaps among its matches.
+    pub fn overlaps(&self, matches: &[Match]) -> Overlaps {
+        let (own, vertex, len) = (&self.tokens[..], Vertex::new(self.id, false), span(&self.tokens));
+        let (mut found, mut containers, mut dovetails) = (Overlaps::default(), Vec::new(), Vec::new());
+        for it in matches.iter().filter(|it| !it.has_conflict(own)) {
+            let (hangs, other_len) = (it.hangs(own).map(|two| two.map(span)), span(it.tokens));
+            if (len - hangs[0][0] - hangs[1][0]).min(other_len - hangs[0][1] - hangs[1][1]) < LEAST_OVERLAP {
+                continue;
+            }
+            // Only a greater read contains another, so no two contain each other.
+            let is_lesser = (len, Reverse(self.id)) < (other_len, Reverse(it.partner.read()));
+            match (hangs.iter().all(|[mine, theirs]| mine <= theirs), hangs.iter().all(|[mine, theirs]| mine >= theirs))
+            {
+                (true, _) if is_lesser => containers.push((Reverse(other_len), it.partner, hangs[0][1] - hangs[0][0])),
+                (_, true) if !is_lesser => found.contained.push(it.partner.read()),
+                (false, false) => dovetails.push((it, hangs[0][0] > hangs[0][1])),
+                _ => {}
+            }
+        }
+        containers.sort_unstable();
+        found
+            .containers
+            .extend(containers.iter().take(MOST_CONTAINERS).map(|&(_, vertex, offset)| Container { vertex, offset }));
+        for (it, is_first) in dovetails.into_iter().filter(|_| containers.is_empty()) {
+            let [at, there] = it.joint();
+            found.arcs.push(match is_first {
+                true => (vertex, arc([own, it.tokens], [at, there], it.partner)),
+                false => arc([it.tokens, own], [there, at], vertex).mirrored(it.partner),
+            });
+        }
+        found
+    }
+}
+
+/// Leaves the best arc of a vertex to each other, of all that either read has found. The longest overlaps come first.
+pub fn distinct(arcs: &mut Vec<Arc>) {
+    arcs.sort_unstable_by_key(|&arc| (arc.to, Reverse(arc.overlap), arc));
+    arcs.dedup_by_key(|arc| arc.to);
+    arcs.sort_unstable_by_key(|arc| (Reverse(arc.overlap), arc.to));
+}
+
+/// Those of the [`distinct`] arcs of a vertex that no two others imply. `onward` gives the span of a vertex that they lead to, and the
+/// target and the overlap of each of its own arcs.
+pub fn irreducible<I: Iterator<Item = (Vertex, u32)>>(arcs: &[Arc], onward: impl Fn(Vertex) -> (u32, I)) -> Vec<Arc> {
+    let mut by_target = Vec::from_iter(arcs.iter().map(|arc| (arc.to, arc.overlap, false)));
+    by_target.sort_unstable();
+    for near in arcs {
+        let (len, onward) = onward(near.to);
+        for (to, overlap) in onward {
+            let Ok(index) = by_target.binary_search_by_key(&to, |it| it.0) else { continue };
+            let (_, far, is_implied) = &mut by_target[index];
+            let expected = i64::from(near.overlap) + i64::from(overlap) - i64::from(len);
+            *is_implied |= near.overlap > *far && (expected - i64::from(*far)).abs() < FUZZ;
+        }
+    }
+    let is_needed = |arc: &&Arc| by_target.binary_search(&(arc.to, arc.overlap, false)).is_ok();
+    arcs.iter().filter(is_needed).take(MOST_ARCS).copied().collect()
+}

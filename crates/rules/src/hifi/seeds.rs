@@ -1,0 +1,182 @@
+//! Seeds, and the partners that a read finds by them.
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::{Spectrum, mix};
+
+use super::{ReadId, Token, Vertex};
+
+/// A read uses one seed in so many tokens.
+const STRIDE: u32 = 16;
+/// A seed that a read has more often is of an array, and says nothing about where the read lies. Leaving it out bounds the count
+/// of any seed by the number of reads.
+const MOST_REPEATS: usize = 4;
+/// Counts stop here.
+pub const GREATEST_COUNT: u32 = u16::MAX as u32;
+/// A deeper sample is worked on as if it had this depth, so that the work for each read is bounded.
+const GREATEST_DEPTH: u32 = 50;
+
+/// A run of a few tokens in a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seed {
+    /// A hash that is the same on both strands.
+    pub key: u64,
+    /// Twice the position of its first token, plus one if the read has its other strand.
+    pub at: u32,
+}
+
+/// Where a seed occurs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// The read.
+    pub read: ReadId,
+    /// As in [`Seed::at`].
+    pub at: u32,
+}
+
+/// A seed that occurs more than once in all reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Counted {
+    /// The seed.
+    pub seed: Seed,
+    /// How often it occurs, up to [`GREATEST_COUNT`].
+    pub count: u32,
+}
+
+/// The seed of some tokens, of which the first has this position, unless it is its own other strand.
+#[inline]
+pub fn seed_of(run: &[Token], position: usize) -> Option<Seed> {
+    let add = |sum: u64, token: Token| sum.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(token.id().into());
+    let (forward, backward) = (run.iter().copied().fold(1, add), super::flipped(run).fold(1, add));
+    let at = 2 * position as u32 + u32::from(forward > backward);
+    (forward != backward).then(|| Seed { key: mix(forward.min(backward)), at })
+}
+
+/// The seeds of `len` tokens that are counted, in no particular order. They are every second one, by their keys.
+pub fn seeds(tokens: &[Token], len: usize) -> Vec<Seed> {
+    let all = tokens.windows(len).enumerate().filter_map(|(position, run)| seed_of(run, position));
+    let mut seeds = Vec::with_capacity(tokens.len());
+    seeds.extend(all.filter(|seed| seed.key & 1 == 0));
+    let mut slots = [0_u16; 256];
+    seeds.iter().for_each(|seed| slots[(seed.key >> 1) as u8 as usize] += 1);
+    if slots.iter().any(|&count| usize::from(count) > MOST_REPEATS) {
+        seeds.sort_unstable();
+        let runs = seeds.chunk_by(|a, b| a.key == b.key).filter(|run| run.len() <= MOST_REPEATS);
+        return runs.flatten().copied().collect();
+    }
+    seeds
+}
+
+/// The count around which most occurrences of seeds lie. It is that of one copy of the genome, or of one haplotype.
+pub fn peak(spectrum: &Spectrum) -> u32 {
+    let rows = Vec::from_iter(spectrum.rows().filter(|row| row.0 < GREATEST_COUNT.into()));
+    let mut before = vec![0];
+    rows.iter().for_each(|(count, seeds)| before.push(before[before.len() - 1] + count * seeds));
+    let below = |count: u64| before[rows.partition_point(|row| row.0 < count)];
+    // The window is as wide as the counts of one depth scatter.
+    let around = |count: &u64| below(count + 2 + count.isqrt() / 4) - below(count - 1 - count.isqrt() / 4);
+    rows.iter().map(|row| row.0).filter(|&count| count >= 4).rev().max_by_key(around).unwrap_or(4) as u32
+}
+
+/// The count of a seed of one copy, by which all other counts are judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Depth(pub u32);
+
+/// A partner, and a seed that it shares with a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Hit(u64);
+
+impl Hit {
+    /// The partner.
+    pub fn read(self) -> ReadId {
+        (self.0 >> 32) as ReadId
+    }
+
+    /// The position of the seed among the chosen ones.
+    pub(super) fn rank(self) -> usize {
+        (self.0 >> 16) as u16 as usize
+    }
+
+    /// The partner on the strand on which it has the seed as the read does, and the seed's position on its first strand.
+    pub(super) fn place(self) -> (Vertex, usize) {
+        (Vertex::new(self.read(), self.0 & 1 == 1), usize::from(self.0 as u16 >> 1))
+    }
+}
+
+impl Depth {
+    /// The depth that a spectrum of seeds shows.
+    pub fn of(spectrum: &Spectrum) -> Self {
+        Self(peak(spectrum).min(GREATEST_DEPTH))
+    }
+
+    /// Whether a seed with this count is more likely of the genome than an error.
+    pub fn is_solid(self, count: u32) -> bool {
+        count >= (self.0 / 4).max(3)
+    }
+
+    /// Whether a seed has too many places for all to be partners.
+    pub fn is_hot(self, count: u32) -> bool {
+        count > 12 * self.0 + 60
+    }
+
+    /// The number of a seed's places that are partners. They are the least, so a deep molecule is corrected by the same few reads.
+    pub fn listed(self, count: u32) -> usize {
+        (if self.is_hot(count) { 2 * self.0 } else { count }) as usize
+    }
+
+    /// Seeds of one copy are best, then those that may be errors, and then repeats by their number of copies.
+    fn class(self, count: u32) -> u32 {
+        if self.is_solid(count) { 3 * (2 * count / (3 * self.0 + 4) + 1).ilog2() } else { 2 }
+    }
+
+    /// The seeds by which a read finds its partners, the rarest first. `counted` are in the order of the read.
+    ///
+    /// They are the best of each stride, and the good ones nearest to its ends. Repeats serve only a read that has too few others.
+    pub fn choose(self, counted: &[Counted]) -> Vec<Counted> {
+        let is_deep = !counted.iter().any(|it| self.is_solid(it.count) && !self.is_hot(it.count));
+        let class = |it: &Counted| if self.is_hot(it.count) { 0 } else { self.class(it.count) };
+        let usable = Vec::from_iter(counted.iter().copied().filter(|it| is_deep || !self.is_hot(it.count)));
+        let strides = usable.chunk_by(|a, b| a.seed.at / 2 / STRIDE == b.seed.at / 2 / STRIDE);
+        let mut best =
+            Vec::from_iter(strides.flat_map(|all| all.iter().copied().min_by_key(|it| (class(it), it.seed))));
+        let mut classes = Vec::from_iter(best.iter().map(class));
+        classes.sort_unstable();
+        let worst = classes.get(3).or(classes.last()).map_or(0, |&class| class.max(3));
+        let is_good = |it: &&Counted| class(it) <= worst;
+        best.retain(|it| is_good(&it));
+        best.extend([usable.iter().find(is_good), usable.iter().rfind(is_good)].into_iter().flatten());
+        if is_deep {
+            // These may be all that a read has of its own, where few reads lie among repeats.
+            let rare = Vec::from_iter(usable.iter().filter(|it| !self.is_hot(it.count)));
+            best.extend(rare.into_iter().step_by(STRIDE as usize / 4));
+        }
+        best.sort_unstable_by_key(|it| (it.count, it.seed.at));
+        best.dedup();
+        best
+    }
+
+    /// How many reads this one stands for once deep molecules have been thinned to three times the depth. Most of theirs get 0.
+    pub fn thinned(self, read: ReadId, counted: &[Counted]) -> u32 {
+        let least = counted.iter().map(|it| it.count).filter(|&count| self.is_solid(count)).min().unwrap_or(0);
+        let weight = (least / (2 * self.0)).max(1);
+        if mix(u64::from(read) + 1).is_multiple_of(weight.into()) { weight } else { 0 }
+    }
+
+    /// The hits of a read's chosen seeds, in order, given the [listed](Self::listed) places of each key.
+    /// If the partners are too many, those stay whose seeds are the most and the rarest.
+    pub fn hits<'a>(self, read: ReadId, chosen: &[Counted], places: impl Fn(u64) -> &'a [Place]) -> Vec<Hit> {
+        let mut hits = Vec::with_capacity(chosen.iter().map(|it| self.listed(it.count)).sum());
+        for (rank, Counted { seed, .. }) in (0_u64..).zip(chosen) {
+            let hit = |it: &Place| Hit(u64::from(it.read) << 32 | rank << 16 | u64::from(it.at ^ seed.at & 1));
+            hits.extend(places(seed.key).iter().filter(|it| it.read != read).map(hit));
+        }
+        hits.sort_unstable();
+        let (partners, most) = (hits.chunk_by(|a, b| a.read() == b.read()), 8 * self.0 as usize);
+        if partners.clone().count() <= most {
+            return hits;
+        }
+        let worth = |hit: &Hit| u64::from(1_000_000 / chosen[hit.rank()].count.max(self.0));
+        let mut partners = Vec::from_iter(partners);
+        partners.sort_by_cached_key(|hits| std::cmp::Reverse(hits.iter().map(worth).sum::<u64>()));
+        partners[..most].concat()
+    }
+}

@@ -1,0 +1,193 @@
+//! Spells a tile by the uncorrected reads that lie in it.
+//!
+//! Each read is cut again and compared with the tile's tokens, which tells it where some of the tile's cuts lie in its bases. A cut
+//! is *firm* if most reads that pass it have it. The bases from one firm cut to the next are the consensus of the reads that have
+//! both. So a wrong token in a draft does no harm.
+
+use std::ops::Range;
+
+use super::compare::Match;
+use super::consensus::consensus;
+use super::tiles::{Ballot, Tile};
+use super::{Bases, Cut, Cutter, ReadId, Token, Vertex, flipped, span};
+
+/// A read is looked for so many compressed bases from where it is expected.
+const SLACK: i64 = 600;
+/// It is compared from at most so many of its tokens.
+const MOST_TRIES: usize = 4;
+/// So many reads vote on a stretch.
+const MOST_VOTES: usize = 31;
+/// Stands for a cut that a read lacks.
+const UNKNOWN: u32 = u32::MAX;
+
+/// A read that has been sent to a tile.
+#[derive(Clone, Copy)]
+pub struct Vote<'a> {
+    /// Its id, which decides ties.
+    pub id: ReadId,
+    /// Its [weight](super::Read::weight).
+    pub weight: u32,
+    /// Where it lies.
+    pub ballot: Ballot,
+    /// Its bases, as it was given.
+    pub bases: Bases<'a>,
+}
+
+/// Some bases without a break.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Piece {
+    /// One to a byte.
+    pub bases: Vec<u8>,
+    /// The bases that the reads have there.
+    pub read_bases: u64,
+}
+
+/// A read, with the place in its bases of each cut of the tile from the `first` on.
+struct Placed<'a> {
+    vote: Vote<'a>,
+    first: usize,
+    cuts: Vec<u32>,
+    /// Whether the first and the last of those are the outermost cuts of the read itself.
+    is_whole: [bool; 2],
+}
+
+impl<'a> Placed<'a> {
+    /// `positions` are the compressed bases before each of the tile's `tokens`.
+    fn new(
+        vote: Vote<'a>,
+        Cut { tokens: mut own, mut cuts }: Cut,
+        tokens: &[Token],
+        positions: &[i64],
+    ) -> Option<Self> {
+        let mut expected = i64::from(vote.ballot.position);
+        if vote.ballot.is_reversed {
+            (expected, own) = (expected - i64::from(span(&own)), flipped(&own).collect());
+            cuts.reverse();
+        }
+        let (mut best, mut tries) = (None::<Match>, 0);
+        for (at, token) in own.iter().enumerate() {
+            let is_explained = |it: &Match| at <= it.own[1] as usize && it.differences.len() < it.shared as usize / 4;
+            if tries < MOST_TRIES && !best.as_ref().is_some_and(is_explained) {
+                let [from, to] = [-SLACK, SLACK].map(|slack| positions.partition_point(|&it| it < expected + slack));
+                let same = (from..to).filter(|&there| tokens[there].id() == token.id());
+                if let Some(there) = same.min_by_key(|&there| (positions[there] - expected).abs()) {
+                    let found = Match::new(&own, Vertex::default(), tokens, [at, there]);
+                    best = Some(best.filter(|best| best.shared >= found.shared).unwrap_or(found));
+                    tries += 1;
+                }
+            }
+            expected += i64::from(token.span());
+        }
+        let best = best?;
+        let (first, mut known) = (best.other[0] as usize, vec![UNKNOWN; (best.other[1] + 2 - best.other[0]) as usize]);
+        for [at, there, len] in best.runs().map(|run| run.map(|it| it as usize)) {
+            known[there - first..][..=len].copy_from_slice(&cuts[at..][..=len]);
+        }
+        Some(Self { vote, first, cuts: known, is_whole: [best.own[0] == 0, best.own[1] as usize + 1 == own.len()] })
+    }
+
+    fn passed(&self) -> Range<usize> {
+        self.first..self.first + self.cuts.len()
+    }
+
+    fn base_at(&self, cut: usize) -> Option<usize> {
+        self.cuts.get(cut.checked_sub(self.first)?).filter(|&&at| at != UNKNOWN).map(|&at| at as usize)
+    }
+
+    /// Its bases between two cuts, if it has both.
+    fn between(&self, from: usize, to: usize) -> Option<Range<usize>> {
+        let (from, to) = self.base_at(from).zip(self.base_at(to))?;
+        Some(from.min(to)..from.max(to))
+    }
+
+    /// Its bases beyond a cut on one side, if they hold no further cut. A telomere has none.
+    fn overhang(&self, cut: usize, side: usize) -> Option<Range<usize>> {
+        let is_outermost = self.is_whole[side] && cut == [self.first, self.passed().end - 1][side];
+        let at = self.base_at(cut).filter(|_| is_outermost)?;
+        Some(if (side == 1) != self.vote.ballot.is_reversed { at..self.vote.bases.len } else { 0..at })
+    }
+
+    fn unpack(&self, range: Range<usize>, out: &mut Vec<u8>) {
+        self.vote.bases.unpack(range, self.vote.ballot.is_reversed, out);
+    }
+}
+
+/// The firm cuts from `start` to `end`. Those two count as firm if any read has them.
+fn firm_cuts(reads: &[Placed], tokens: usize, [start, end]: [usize; 2]) -> Vec<usize> {
+    let (mut passing, mut having) = (vec![0_u32; tokens + 1], vec![0_u32; tokens + 1]);
+    for read in reads {
+        passing[read.passed()].iter_mut().for_each(|count| *count += 1);
+        having[read.passed()].iter_mut().zip(&read.cuts).for_each(|(count, &at)| *count += u32::from(at != UNKNOWN));
+    }
+    (start..=end).filter(|&cut| 2 * having[cut] > if cut == start || cut == end { 0 } else { passing[cut] }).collect()
+}
+
+impl Tile {
+    /// Spells it, given the corrected tokens of its members. The first piece continues the last one of the tile before. A further one
+    /// begins wherever no read leads on, which breaks the contig.
+    pub fn spell<'a>(
+        &self,
+        tokens_of: impl Fn(ReadId) -> &'a [Token],
+        votes: &[Vote<'a>],
+        cutter: &mut Cutter,
+    ) -> Vec<Piece> {
+        let (tokens, [start, end]) = self.tokens(tokens_of);
+        let before = |sum: &mut i64, token: &Token| Some(std::mem::replace(sum, *sum + i64::from(token.span())));
+        let positions = Vec::from_iter(tokens.iter().scan(0, before));
+        let place = |&vote: &Vote<'a>| Placed::new(vote, cutter.cut(vote.bases), &tokens, &positions);
+        let mut reads = Vec::from_iter(votes.iter().filter_map(place));
+        reads.sort_unstable_by_key(|read| (read.first, read.vote.id, read.vote.ballot));
+        let firm = firm_cuts(&reads, tokens.len(), [start, end]);
+        let mut pieces = vec![Piece::default()];
+        if firm.first() != Some(&start) && !self.is_terminal[0] {
+            pieces.push(Piece::default());
+        }
+        let add_overhang = |piece: &mut Piece, side: usize, cut: Option<&usize>| {
+            let hanging = reads.iter().filter_map(|read| Some((read, read.overhang(*cut?, side)?)));
+            if let Some((read, range)) = hanging.max_by_key(|it| it.1.len()).filter(|_| self.is_terminal[side]) {
+                piece.read_bases += range.len() as u64;
+                read.unpack(range, &mut piece.bases);
+            }
+        };
+        add_overhang(&mut pieces[0], 0, firm.first());
+        spell_between(&firm, &reads, &mut pieces);
+        add_overhang(pieces.last_mut().expect("there is a first"), 1, firm.last());
+        if firm.last() != Some(&end) && !self.is_terminal[1] {
+            pieces.push(Piece::default());
+        }
+        pieces
+    }
+}
+
+/// Appends the bases from the first of the `firm` cuts to the last. The reads are in the order of their first cuts.
+fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
+    let (mut waiting, mut passing) = (reads.iter().peekable(), Vec::<&Placed>::new());
+    let (mut text, mut ranges, mut at) = (Vec::new(), Vec::new(), 0);
+    while at + 1 < firm.len() {
+        let from = firm[at];
+        passing.extend(std::iter::from_fn(|| waiting.next_if(|read| read.first <= from)));
+        passing.retain(|read| read.passed().end > from + 1);
+        let reach = passing.iter().map(|read| read.passed().end).max().unwrap_or(0);
+        let mut onward = (at + 1..firm.len()).take_while(|&next| firm[next] < reach);
+        let Some(next) = onward.find(|&next| passing.iter().any(|read| read.between(from, firm[next]).is_some()))
+        else {
+            pieces.push(Piece::default());
+            at += 1;
+            continue;
+        };
+        let piece = pieces.last_mut().expect("there is a first");
+        text.clear();
+        ranges.clear();
+        for (read, range) in passing.iter().filter_map(|read| Some((read, read.between(from, firm[next])?))) {
+            if ranges.len() < MOST_VOTES {
+                ranges.push(text.len()..text.len() + range.len());
+                read.unpack(range, &mut text);
+            }
+        }
+        let earlier = piece.bases.len();
+        consensus(&Vec::from_iter(ranges.iter().map(|range| &text[range.clone()])), &mut piece.bases);
+        let depth: u64 = passing.iter().map(|read| u64::from(read.vote.weight)).sum();
+        piece.read_bases += depth * (piece.bases.len() - earlier) as u64;
+        at = next;
+    }
+}

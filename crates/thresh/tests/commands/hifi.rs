@@ -1,0 +1,69 @@
+//! Accurate long reads are assembled alone, into the contigs of the reference.
+
+use serde_json::json;
+use thresh_simulate::Score;
+
+use crate::common::Sandbox;
+use crate::common::alignments::samtools;
+
+fn plant(options: &str) -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.run(&format!("simulate -t 2 -o . --profile plant --coverage 0.1 {options}"));
+    sandbox
+}
+
+fn score(sandbox: &Sandbox) -> Score {
+    Score::of_files(&sandbox.path("out/contigs.fa"), &sandbox.path("genome.fa")).unwrap()
+}
+
+#[test]
+fn an_inbred_hexaploid_becomes_its_chromosomes_and_is_reported() {
+    let sandbox = plant("--genome-size 3M --heterozygosity 0 --long-reads hifi --long-coverage 25");
+    let log = sandbox.run("assemble -t 4 --nodes 2 -o out long.fq");
+    let (run, score) = (sandbox.json("out/run.json"), score(&sandbox));
+    println!("{log}{score}");
+    assert!(run["contigs"].as_u64() <= Some(5) && run["n50"].as_u64() > Some(900_000), "{}", run["n50"]);
+    let covered = score.covered_bases as f64;
+    assert!(score.cuts <= 9 && covered > 0.97 * score.genome_bases as f64 && (score.bases as f64) < 1.01 * covered);
+    assert!((run["hifi"]["coverage"].as_f64().unwrap() - 25.0).abs() < 2.0, "{}", run["hifi"]);
+    assert_eq!(
+        (&run["warnings"], &run["rounds"], &run["libraries"][0]["kind"]),
+        (&json!([]), &json!([]), &json!("long"))
+    );
+    assert!(sandbox.read("out/report.html").contains("Spectrum of the seeds"));
+}
+
+#[test]
+fn any_team_order_and_format_gives_the_reference() {
+    let sandbox = plant("--genome-size 900k --seed 2 --long-reads hifi --long-coverage 30");
+    sandbox.run("reference -t 4 --gfa -o expected long.fq");
+    let text = sandbox.read("long.fq");
+    let reads =
+        Vec::from_iter(text.lines().rev().skip(2).step_by(4).enumerate().map(|(name, it)| format!(">{name}\n{it}\n")));
+    sandbox.write("one.fa", reads[..100].concat());
+    sandbox.write("two.fa", reads[100..].concat());
+    samtools(&sandbox.path(""), "import -0 long.fq -o long.bam");
+    for job in [
+        "--nodes 1 -t 1 long.fq",
+        "--nodes 5 -t 5 --batch-size 300K --long-reads two.fa,one.fa",
+        "--nodes 3 -t 6 one.fa two.fa",
+        "--nodes 2 -t 2 --no-trim long.bam",
+    ] {
+        sandbox.run(&format!("assemble --force --gfa -o out {job}"));
+        sandbox.assert_same("out", "expected", job);
+    }
+    assert_eq!(
+        sandbox.read("out/graph.gfa").matches("\nP\t").count(),
+        sandbox.read("out/contigs.fa").matches('>').count()
+    );
+}
+
+#[test]
+fn noisy_reads_are_refused_with_the_reason() {
+    let sandbox = plant("--genome-size 300k --long-reads nanopore --long-coverage 30");
+    for command in ["assemble --nodes 2", "reference"] {
+        let complaint = sandbox.fail(&format!("{command} -t 2 -o out long.fq"));
+        assert!(complaint.contains("too noisy or too few to be assembled alone"), "{complaint}");
+        assert!(!sandbox.path("out/contigs.fa").exists());
+    }
+}
