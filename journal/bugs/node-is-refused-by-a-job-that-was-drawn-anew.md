@@ -9,6 +9,9 @@ Under `--peers` a new job needs every node, or `--gone`. So it takes a launcher 
 
 **Fix.** Where all nodes have one command, such a node stands by if it has the same files and the same OUT, and ends as the job does.
 
+Once jobs had become faster, the same seed ended the new job before the paused node woke. That node met nobody, and did not know the result in its OUT, whose id follows from the new job's. It gave up after the pause limit.
+The receipt now names its job. A node whose OUT was empty at its start takes a result for its own if that has the same options and exactly its files.
+
 | Other option | Why not |
 |---|---|
 | Exit with 75 | A loop would start a leftover of the last sample again within the next one's job |

@@ -178,6 +178,19 @@ fn remove(config: &Config, (job, epoch): (JobKey, u64), other: u64, success: &Su
     drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), Some(other)))
 }
 
+/// The job whose result would be this node's. That is the one of its manifest, unless the other nodes have lost their disks while it was away,
+/// and have drawn the job anew: a result of the same files has then appeared in an OUT that had none.
+pub(crate) fn job_to_look_for(config: &Config, manifest: &JobManifest) -> JobKey {
+    let drawn_anew = || {
+        let (_, request) = out::held_request(&config.out).ok()??;
+        let is_alike = Provenance::deserialize(&request["reads"]).ok()?.has_only_files_of(&config.inputs);
+        u64::from_str_radix(request["job"].as_str().filter(|_| is_alike)?, 16).ok()
+    };
+    let may_be = !config.spec.own_inputs && !manifest.has_stream() && config.published.or(config.forfeited).is_none();
+    let other = may_be.then(drawn_anew).flatten().filter(|&job| job != manifest.job);
+    other.map_or(manifest.key(), |job| JobKey { job, closings: None })
+}
+
 /// Says where the contigs are, if this node's OUT shows that `job` has succeeded. A node that has missed the end of its
 /// job learns of it this way, provided that it shares OUT with the node that published.
 ///

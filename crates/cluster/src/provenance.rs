@@ -33,6 +33,18 @@ impl Provenance {
     pub(crate) fn digests(&self) -> Vec<LaneDigest> {
         self.files.iter().map(ReadLane::digest).collect()
     }
+
+    /// Whether these inputs, and no others, were read. [`ComparedFiles::doubted`] finds those that may have been edited.
+    pub(crate) fn has_only_files_of(&self, inputs: &[Declared]) -> bool {
+        let name = |input: &Declared| match &input.kind {
+            SourceKind::File(facts) => {
+                Some(ReadLane::of(input, facts, SourceChecksum::default(), Vec::new()).digest().name)
+            }
+            _ => None,
+        };
+        let read = BTreeSet::from_iter(self.files.iter().map(|lane| Some(lane.digest().name)));
+        self.streams.is_empty() && read == BTreeSet::from_iter(inputs.iter().map(name))
+    }
 }
 
 /// Tells the versions of an assembly apart.

@@ -526,8 +526,9 @@ impl Follower {
     /// OUT may be on a file server that hangs, so this waits only for a moment.
     async fn find_success_in_out(&self) -> Option<Success> {
         // A result that was there from the start shows nothing, since the command may be meant for the next sample.
-        let (config, job) = (self.config.clone(), self.own_job().filter(|_| self.config.published.is_none())?.key());
-        timeout(OVERDUE, self.scheduler.offload(move || out::find_success(&config, job))).await.ok()?
+        let (config, job) = (self.config.clone(), self.own_job().filter(|_| self.config.published.is_none())?);
+        let find = move || out::find_success(&config, out::job_to_look_for(&config, &job));
+        timeout(OVERDUE, self.scheduler.offload(find)).await.ok()?
     }
 
     /// A node cannot tell whether the others have crashed or have finished without it, so it gives advice for both.

@@ -247,7 +247,7 @@ impl Node {
             let limit =
                 if config.spec.keep_state { self.context.job_update.borrow().view.disk_timeout() } else { LINGER };
             let _ = timeout(limit, self.follower.manifest.note_success(peers.len())).await;
-            let job = self.follower.manifest.latest().unwrap_or_default().key();
+            let job = out::job_to_look_for(config, &self.follower.manifest.latest().unwrap_or_default());
             outcome = out::finish(config, job, success);
         } else if self.follower.manifest.inspect(|it| it.arguments.awaits_mending()) == Some(true) {
             // Only the manifest can tell the next command that it may name mended files.

@@ -281,7 +281,10 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 }
 
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
-const RACES: &[u64] = &[297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260];
+const RACES: &[u64] = &[
+    297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260, 73_002_096,
+    73_034_916,
+];
 
 #[test]
 fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {

@@ -29,10 +29,11 @@ pub(super) struct SmallFiles<'a> {
 }
 
 impl SmallFiles<'_> {
-    /// What the receipt says was asked for: the command, and the reads of all nodes.
-    fn request(&self, config: &Config) -> serde_json::Value {
+    /// What the receipt says was asked for: the command, the reads of all nodes, and the job's id.
+    fn request(&self, config: &Config, job: u64) -> serde_json::Value {
         let mut request = config.request.clone();
         request["reads"] = serde_json::json!(self.provenance);
+        request["job"] = format!("{job:016x}").into();
         request
     }
 }
@@ -105,7 +106,7 @@ impl OutFolder<'_> {
             }
             let parts_here = parts_of(&|holder| folders.publisher_of(holder) == Some(rank));
             let parts_here = Vec::from_iter(parts_here.into_iter().map(|(name, _)| name));
-            drafts.publish(&files, &parts_here, small.request(config), forfeited)?;
+            drafts.publish(&files, &parts_here, small.request(config, self.updates.key().job), forfeited)?;
             out::take_back(config, out::assembly_id(config, self.updates.key()));
             Ok(())
         };
