@@ -12,7 +12,7 @@ pub(crate) const PREFIX: usize = 4;
 pub(crate) const OVERHEAD: usize = PREFIX + 17;
 pub(crate) const MESSAGE_OVERHEAD: usize = 16;
 /// A message with at least this tag never waits for a frame to fill.
-pub(crate) const LEAST_URGENT_TAG: u64 = u64::MAX - 2;
+pub(crate) const LEAST_URGENT_TAG: u64 = u64::MAX - 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {

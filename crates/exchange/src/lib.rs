@@ -9,7 +9,7 @@
 //! - In a [gathering](Team::gather_and_scatter), one node gets all values along that tree, and answers each node.
 //! - A [light exchange](Team::exchange_light) sends a few small messages through a few nodes, which takes fewer
 //!   frames.
-//! - In a [conversation](Team::converse), each message is handled as it comes, and may cause others.
+//! - In a [conversation](Team::converse), each message is handled as it comes, and may cause others. A [`Crew`] may hold one for the team.
 //!
 //! Between steps or within one, nodes that are ahead may [take over tasks](Team::share) from those that are behind.
 //!
@@ -66,7 +66,7 @@ pub use shares::{Capacity, Shares};
 pub use sink::{Message, Sink};
 pub use steps::Step;
 pub use sums::Sums;
-pub use team::{Answer, Broker, Interrupter, Post, SharedTasks, TaskKind, Team, Volume};
+pub use team::{Answer, Broker, Crew, Interrupter, Post, SharedTasks, TaskKind, Team, Volume};
 pub use transit::Inflow;
 
 use tokio::io::{AsyncRead, AsyncWrite};

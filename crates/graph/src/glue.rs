@@ -12,8 +12,8 @@
 //! - A piece is sent once, when it is made, so n pieces cost fewer than 2n records. Bases are sent again each time that
 //!   their piece is glued. At two bits each, that costs less than keeping track of where they are
 //!   (`journal/joining.md`).
-//! - The last rounds move almost nothing, yet each would cost a frame on every connection. So the last few pieces are
-//!   all sent to one node, which does those rounds alone.
+//! - The last rounds move almost nothing, yet each would cost a frame on every connection. So the last pieces are
+//!   sent to a [`Crew`], which finishes them in one step.
 //! - A piece is in exactly one bucket at a time, and nothing depends on the order of arrival, so there are no
 //!   conflicts.
 //!
@@ -22,15 +22,20 @@
 use std::cmp::Reverse;
 
 use thresh_dna::{Instructions, Kmer, mix};
-use thresh_exchange::{Result, Team};
-use thresh_shuffle::{self as shuffle, Bucket, BucketLayout, Channel, Inbox, Outbox, Record, RecordBuckets, Word};
+use thresh_exchange::{Crew, Result, Team};
+use thresh_shuffle::{
+    self as shuffle, Bucket, BucketLayout, Channel, Inbox, Outbox, Record, RecordBuckets, Word, Workplace,
+};
 
 use crate::piece::{self, GluedAt, Piece};
 
-/// One node finishes at most one part in so many of the pieces, so that a small job takes the same ways as a large one.
+/// A crew finishes at most one part in so many of the pieces, so that a small job takes the same ways as a large one.
 const LEAST_SHRINKAGE: u64 = 16;
 /// A companion goes on without barriers once it has no more than so many times what one node would finish alone.
 const CONVERSED_PER_GATHERED: u64 = 2;
+
+/// A member of a crew glues in at most so many buckets.
+const BUCKETS_IN_CREW: usize = 8;
 
 /// The number of bases that two pieces share at their open ends.
 #[derive(Clone, Copy)]
@@ -139,7 +144,8 @@ struct Buckets {
 struct Delivered {
     pieces: Inbox,
     companion: Inbox,
-    /// The words that all nodes have finished, and those that are waiting.
+    /// The words of the pieces that all nodes have received, of those that they have finished, and of those that are waiting.
+    moved: u64,
     finished: u64,
     waiting: u64,
 }
@@ -184,10 +190,10 @@ impl Gluing {
 
     /// Runs rounds until no piece has an open end, and the companion has ended.
     pub fn finish<const W: usize>(mut self, team: &Team, companion: Option<&dyn Companion>) -> Result<Glued> {
-        let (mut rounds, mut has_pieces, at_first) = (0, true, self.last.pieces.team_words());
+        let (mut rounds, at_first) = (0, self.last.moved);
         loop {
-            let Delivered { pieces, companion: others, finished, waiting } = &self.last;
-            let (moved, others) = (if has_pieces { pieces.team_words() } else { 0 }, others.team_words());
+            let &Delivered { moved, finished, waiting, .. } = &self.last;
+            let others = self.last.companion.team_words();
             if moved == 0 && team.gatherer(others * size_of::<Word>() as u64 / CONVERSED_PER_GATHERED).is_some() {
                 if let Some(companion) = companion.filter(|_| others > 0) {
                     shuffle::until_quiet(team, &self.last.companion, |arrived, outbox| {
@@ -195,56 +201,74 @@ impl Gluing {
                     })?;
                 }
                 assert_eq!(self.buckets.waiting.words(), 0, "every overlap is shared by two pieces");
-                return Ok(Glued {
-                    team_words: finished + pieces.team_words(),
-                    unitigs: self.buckets.finished,
-                    rounds,
-                });
+                return Ok(Glued { team_words: finished, unitigs: self.buckets.finished, rounds });
             }
             let left = moved + waiting;
-            let gatherer =
-                team.gatherer(left * size_of::<Word>() as u64).filter(|_| left <= at_first / LEAST_SHRINKAGE);
-            let layout = pieces.layout().with_volume(team, left + others);
-            self.run_round::<W>(team, layout.with_guessed_volume(team, moved + others), companion, gatherer)?;
-            (rounds, has_pieces) = (rounds + 1, has_pieces && gatherer.is_none());
+            let crew = team.crew((left + others) * size_of::<Word>() as u64);
+            let layout =
+                self.last.pieces.layout().with_volume(team, left + others).with_guessed_volume(team, moved + others);
+            match crew.filter(|_| (1..=at_first / LEAST_SHRINKAGE).contains(&left)) {
+                Some(crew) => self.finish_pieces::<W>(team, layout, companion, &crew)?,
+                None => {
+                    let produce = |[pieces, others]: &[Channel; 2]| self.advance::<W>(companion, pieces, others);
+                    self.last = self.buckets.exchange(team, layout, companion, produce)?;
+                }
+            }
+            rounds += 1;
         }
     }
 
-    /// Takes one exchange. If there is a `gatherer`, all the pieces that are left go to that node, which finishes them alone.
-    fn run_round<const W: usize>(
+    /// Handles what has arrived.
+    fn advance<const W: usize>(
+        &self,
+        companion: Option<&dyn Companion>,
+        pieces: &Channel,
+        others: &Channel,
+    ) -> Result<Vec<()>> {
+        let Self { buckets, last } = self;
+        // The companion's tasks are the less even ones, so they go first, beginning with the largest.
+        let mut tasks = Vec::from_iter(last.companion.non_empty().into_iter().map(|at| (companion, at)));
+        tasks.sort_by_cached_key(|&(_, at)| Reverse(last.companion.buckets().words_in(at)));
+        tasks.extend(last.pieces.non_empty().into_iter().map(|at| (None, at)));
+        pieces.map(tasks, |(companion, at), outbox| match companion {
+            Some(it) => others.with_outbox(|outbox| it.advance(&last.companion.take(at)?, outbox)),
+            None => buckets.glue_bucket::<W>(&last.pieces.take(at)?, outbox),
+        })
+    }
+
+    /// Takes a round, within which a crew finishes all pieces that are left.
+    fn finish_pieces<const W: usize>(
         &mut self,
         team: &Team,
         layout: BucketLayout,
         companion: Option<&dyn Companion>,
-        gatherer: Option<usize>,
+        crew: &Crew,
     ) -> Result<()> {
-        let Self { buckets, last } = &*self;
-        // The companion's tasks are the less even ones, so they go first, beginning with the largest.
-        let mut tasks = Vec::from_iter(last.companion.non_empty().into_iter().map(|at| (companion, at)));
-        tasks.sort_by_cached_key(|&(_, at)| Reverse(last.companion.buckets().words_in(at)));
-        let has_work = |&at: &usize| {
-            last.pieces.buckets().words_in(at) > 0 || gatherer.is_some() && buckets.waiting.words_in(at) > 0
+        let Buckets { length, waiting, .. } = &self.buckets;
+        let hand_over = |[others]: &[Channel; 1], pieces: &Channel| {
+            self.advance::<W>(companion, pieces, others)?;
+            pieces.map(waiting.non_empty(), |at, outbox| {
+                waiting.take(at)?.records().try_for_each(|it @ GluedAt(piece, end)| {
+                    outbox.send_by_hash(OpenEnd::<W>::at(&piece, end, length.overlap).hash, &it)
+                })
+            })?;
+            Ok([])
         };
-        tasks.extend((0..layout.buckets_per_node).filter(has_work).map(|at| (None, at)));
-        self.last = buckets.exchange(team, layout, companion, |[pieces, others]| {
-            pieces.map(tasks, |(companion, at), outbox| match (companion, gatherer) {
-                (Some(it), _) => others.with_outbox(|outbox| it.advance(&last.companion.take(at)?, outbox)),
-                (None, None) => buckets.glue_bucket::<W>(&last.pieces.take(at)?, outbox),
-                (None, Some(rank)) => {
-                    let both = [buckets.waiting.take(at)?, last.pieces.take(at)?];
-                    let mut pieces = both.iter().flat_map(Bucket::records::<Piece>);
-                    pieces.try_for_each(|piece| outbox.send(layout.bucket_id(rank, 0), &piece))
-                }
-            })
-        })?;
-        if gatherer.is_some() {
-            let mut left = self.last.pieces.take(0)?;
-            while !left.is_empty() {
-                left = shuffle::within_node(team, |outbox| self.buckets.glue_bucket::<W>(&left, outbox))?.take(0)?;
-            }
-        }
+        let place = Workplace { crew, buckets: layout.buckets_per_node.min(BUCKETS_IN_CREW) };
+        let glue =
+            |_: &[Channel; 1], (arrived, _), outbox: &mut Outbox| self.buckets.glue_bucket::<W>(&arrived, outbox);
+        let ([others], []) = shuffle::through_crew(team, place, [layout_of(companion, layout)], hand_over, glue)?;
+        let last = &mut self.last;
+        last.finished += std::mem::take(&mut last.moved) + std::mem::take(&mut last.waiting);
+        last.companion = others;
         Ok(())
     }
+}
+
+/// The layout of a companion's records, given that of the pieces.
+fn layout_of(companion: Option<&dyn Companion>, mut layout: BucketLayout) -> BucketLayout {
+    layout.buckets_per_node = companion.map_or(1, Companion::buckets);
+    layout
 }
 
 impl Buckets {
@@ -256,12 +280,11 @@ impl Buckets {
         companion: Option<&dyn Companion>,
         produce: impl FnOnce(&[Channel; 2]) -> Result<Vec<()>>,
     ) -> Result<Delivered> {
-        let mut layouts = [layout; 2];
-        layouts[1].buckets_per_node = companion.map_or(1, Companion::buckets);
+        let layouts = [layout, layout_of(companion, layout)];
         let ([pieces, companion], [finished, waiting]) = shuffle::together(team, layouts, |channels| {
             produce(channels).map(|_| [&self.finished, &self.waiting].map(|buckets| buckets.words() as u64))
         })?;
-        Ok(Delivered { pieces, companion, finished, waiting })
+        Ok(Delivered { moved: pieces.team_words(), pieces, companion, finished, waiting })
     }
 
     /// Glues those pieces of a bucket that share an overlap, whether they have just arrived or were waiting. The others

@@ -134,6 +134,7 @@ impl<'a> Record<'a> for Piece<'a> {
 }
 
 /// A piece that is to be glued next at this end.
+#[derive(Clone, Copy)]
 pub(crate) struct GluedAt<'a>(pub Piece<'a>, pub usize);
 
 impl<'a> Record<'a> for GluedAt<'a> {

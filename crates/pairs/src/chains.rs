@@ -4,11 +4,12 @@
 //! neighbours. In each round it sends to either side its label and its pointer to the other side, so the distance that
 //! the pointers span doubles. While some anchor lacks the least id, the one at exactly that distance from it gets it, so
 //! a round that changes no label is the last. That takes a logarithmic number of rounds, for circles as for chains.
-//! Once few anchors have a pointer left, one node labels those in a single step.
+//! Once few anchors have a pointer left, a [crew](Crew) joins those into [`Stretch`]es, and labels them in a single step.
 
-use thresh_exchange::{Result, Team};
+use serde::{Deserialize, Serialize};
+use thresh_exchange::{Crew, Result, Team};
 use thresh_graph::{IdRanges, UnitigEnd, UnitigId};
-use thresh_shuffle::{Record, RecordList, Word, all_to_all, through_one};
+use thresh_shuffle::{Record, RecordList, Segment, Word, all_to_all, hand_over, join_rows};
 
 /// An anchor that is joined to another.
 pub struct Labelled {
@@ -71,8 +72,8 @@ pub fn label(
     let (mut words, mut words_before) = (2 * JUMP_WORDS * ids.total(), u64::MAX);
 
     while words > 0 {
-        if team.gatherer(words * size_of::<Word>() as u64).is_some() {
-            return label_rest(team, ids, buckets);
+        if let Some(crew) = team.crew(words * size_of::<Word>() as u64) {
+            return label_rest(team, &crew, ids, buckets);
         }
         let layout = ids.layout(team, words);
         let (_, inbox) = all_to_all(team, layout, buckets.iter().collect(), |anchors, outbox| {
@@ -109,24 +110,45 @@ pub fn label(
     Ok(buckets)
 }
 
-/// Has one node finish the labels of the anchors that still have a pointer.
-fn label_rest(team: &Team, ids: &IdRanges, buckets: Vec<RecordList>) -> Result<Vec<RecordList>> {
-    let ([inbox], []) = through_one(
+/// Anchors whose pointers lead to each other. Each label covers all anchors up to the ones that are pointed at, so the least label of a
+/// whole row is the least id of its chain.
+#[derive(Serialize, Deserialize)]
+struct Stretch {
+    label: UnitigId,
+    /// They are in no particular order.
+    ids: Vec<UnitigId>,
+}
+
+impl Segment for Stretch {
+    fn reverse(&mut self) {}
+
+    fn followed_by(mut self, next: Self) -> Self {
+        self.ids.extend(next.ids);
+        Self { label: self.label.min(next.label), ..self }
+    }
+}
+
+/// Has a crew finish the labels of the anchors that still have a pointer.
+fn label_rest(team: &Team, crew: &Crew, ids: &IdRanges, buckets: Vec<RecordList>) -> Result<Vec<RecordList>> {
+    let ([inbox], []) = join_rows(
         team,
+        crew,
         [ids.layout(team, 0)],
-        |_, all| {
-            team.map(buckets.iter().collect(), |anchors| {
-                let anchors = anchors.read()?;
-                let left = Labelled::read_all(&anchors).filter(|it| it.pointers != [None; 2]);
-                let reached = |it: &Labelled| it.pointers.map(|end| end.map_or(it.id, UnitigEnd::unitig));
-                let left = Vec::from_iter(left.map(|it| (it.id, it.label, reached(&it))));
-                all.lock().extend(left);
-                Ok(())
+        |_, work| {
+            work.map(buckets.iter().collect(), |anchors, outbox| {
+                Labelled::read_all(&anchors.read()?).try_for_each(|Labelled { id, label, pointers }| {
+                    let links = [0, 1].map(|side| Some(pointers[side]?.min(UnitigEnd::both(id)[side]).number()));
+                    if links == [None; 2] {
+                        Ok(())
+                    } else {
+                        hand_over(outbox, id, links, Stretch { label, ids: vec![id] })
+                    }
+                })
             })?;
             Ok([])
         },
-        |[labels], all| {
-            labels.with_outbox(|outbox| least_labels(all).try_for_each(|it| outbox.send(ids.bucket_of(it.0), &it)))
+        |[labels], Stretch { label, ids: members }, _| {
+            labels.with_outbox(|outbox| members.iter().try_for_each(|&id| outbox.send(ids.bucket_of(id), &(id, label))))
         },
     )?;
     team.map(buckets.into_iter().enumerate().collect(), |(bucket, stored)| {
@@ -140,26 +162,6 @@ fn label_rest(team: &Team, ids: &IdRanges, buckets: Vec<RecordList>) -> Result<V
         }
         store(team, anchors.into_iter())
     })
-}
-
-/// Takes the id and the label of some anchors, and the ids that their pointers lead to. Gives each id with the least label that it
-/// can reach. That is the least id of its chain, since each label covers all anchors up to the ones that are pointed at.
-fn least_labels(mut anchors: Vec<(UnitigId, UnitigId, [UnitigId; 2])>) -> impl Iterator<Item = (UnitigId, UnitigId)> {
-    anchors.sort_unstable_by_key(|it| it.0);
-    let (mut order, mut least) = (Vec::from_iter(0..anchors.len()), vec![None; anchors.len()]);
-    order.sort_unstable_by_key(|&place| anchors[place].1);
-    let mut reached = Vec::new();
-    for first in order {
-        reached.push(first);
-        while let Some(place) = reached.pop() {
-            if least[place].is_none() {
-                least[place] = Some(anchors[first].1);
-                let place_of = |id| anchors.binary_search_by_key(&id, |it| it.0).expect("pointers are mutual");
-                reached.extend(anchors[place].2.map(place_of));
-            }
-        }
-    }
-    anchors.into_iter().map(|it| it.0).zip(least.into_iter().flatten())
 }
 
 /// Puts the anchors of one bucket into the pool.

@@ -27,11 +27,14 @@
 //!
 //! Many shuffles move almost nothing. If the layout says so, they use the team's light exchange, which costs no more
 //! than a reduction. Shuffles that do not depend on each other can take one step [`together`], which also adds up numbers.
+//! Work of many rounds is finished [by a few nodes](through_crew) in one step, once little of it is left.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod outbox;
 mod record;
+mod remainder;
+mod rows;
 mod sorting;
 mod staging;
 mod storage;
@@ -41,12 +44,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
 use thresh_exchange::{Result, Shares, Sink, Sums, Team, Volume};
 
 use crate::outbox::Sender;
 pub use crate::outbox::{BucketId, Outbox};
 pub use crate::record::{Compact, Record, Word, take_words};
+pub use crate::remainder::{Workplace, through_crew, through_one, until_quiet};
+pub use crate::rows::{Segment, hand_over, join_rows};
 pub use crate::sorting::{counts_to_starts, sorted_by_hash};
 pub use crate::staging::{Stage, Staging};
 pub use crate::storage::{Bucket, RecordBuckets, RecordList, Source};
@@ -92,11 +96,6 @@ impl BucketLayout {
     #[inline]
     pub fn bucket_id(self, rank: usize, bucket: usize) -> BucketId {
         (rank * self.buckets_per_node + bucket) as BucketId
-    }
-
-    fn outbox<'a>(self, team: &Team, send: Sender<'a>) -> Outbox<'a> {
-        let shares = if self.nodes == 1 { Arc::new(Shares::new(&[1])) } else { team.shares() };
-        Outbox::new(self.nodes, self.buckets_per_node, shares, send)
     }
 }
 
@@ -192,9 +191,8 @@ pub fn within_node(team: &Team, produce: impl FnOnce(&mut Outbox) -> Result<()>)
     let inbox = Inbox::new(team, BucketLayout::ONE_BUCKET);
     let staging = Staging::new(inbox.buckets.clone());
     let send = |_, message: &[u8]| Ok(staging.accept(team.rank(), 0, message)?);
-    let mut outbox = BucketLayout::ONE_BUCKET.outbox(team, &send);
-    produce(&mut outbox)?;
-    outbox.flush()?;
+    let channel = Channel::new(team, BucketLayout::ONE_BUCKET, &send);
+    channel.with_outbox(produce).and_then(|()| channel.flush())?;
     staging.finish()?;
     Ok(inbox)
 }
@@ -222,15 +220,23 @@ pub fn all_to_all<I: Send, T: Send>(
 pub struct Channel<'a> {
     team: &'a Team,
     layout: BucketLayout,
+    shares: Arc<Shares>,
     send: Sender<'a>,
     idle: Mutex<Vec<Outbox<'a>>>,
 }
 
-impl Channel<'_> {
+impl<'a> Channel<'a> {
+    fn new(team: &'a Team, layout: BucketLayout, send: Sender<'a>) -> Self {
+        let shares = if layout.nodes == 1 { Arc::new(Shares::new(&[1])) } else { team.shares() };
+        Self { team, layout, shares, send, idle: Mutex::default() }
+    }
+
     /// Lends an outbox that no other thread is using. A task may hold one of each channel.
     pub fn with_outbox<T>(&self, produce: impl FnOnce(&mut Outbox) -> T) -> T {
         let idle = self.idle.lock().pop();
-        let mut outbox = idle.unwrap_or_else(|| self.layout.outbox(self.team, self.send));
+        let mut outbox = idle.unwrap_or_else(|| {
+            Outbox::new(self.layout.nodes, self.layout.buckets_per_node, self.shares.clone(), self.send)
+        });
         let result = produce(&mut outbox);
         self.idle.lock().push(outbox);
         result
@@ -272,40 +278,6 @@ pub fn together<const SHUFFLES: usize, const NUMBERS: usize>(
     stagings.finish(inboxes, sums)
 }
 
-/// Like [`together`], for a remainder of work that is [small enough](Team::gatherer) for one node. `produce` also adds this node's
-/// items to a list. One node gets those of all, in no particular order, and what it sends in `finish` arrives in the same step.
-#[track_caller]
-pub fn through_one<T: Serialize + DeserializeOwned, const SHUFFLES: usize, const NUMBERS: usize>(
-    team: &Team,
-    layouts: [BucketLayout; SHUFFLES],
-    produce: impl FnOnce(&[Channel; SHUFFLES], &Mutex<Vec<T>>) -> Result<[u64; NUMBERS]>,
-    finish: impl FnOnce(&[Channel; SHUFFLES], Vec<T>) -> Result<()>,
-) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
-    let (items, sent) = (Mutex::default(), Mutex::new(Vec::new()));
-    let send = |rank: usize, tag: u64, message: &[u8]| {
-        sent.lock().push((rank, (tag, message.to_vec())));
-        Ok(())
-    };
-    let Sums(sums) = fill(team, layouts, &send, |channels| produce(channels, &items))?;
-    let own = (items.into_inner(), std::mem::take(&mut *sent.lock()), sums);
-    let (messages, sums) = team.gather_and_scatter(own, |all| {
-        let (mut all_items, mut all_sums) = (Vec::new(), Sums::default());
-        for (items, messages, sums) in all {
-            all_items.extend(items);
-            sent.lock().extend(messages);
-            all_sums += Sums(sums);
-        }
-        all_sums += fill(team, layouts, &send, |channels| finish(channels, all_items).map(|()| []))?;
-        let mut results = vec![(Vec::new(), all_sums.0); team.size()];
-        sent.lock().drain(..).for_each(|(rank, message)| results[rank].0.push(message));
-        Ok(results)
-    })?;
-    let inboxes = Inbox::of_each(team, layouts);
-    let stagings = Stagings::of(&inboxes);
-    messages.iter().try_for_each(|(tag, message)| stagings.accept(team.rank(), *tag, message))?;
-    stagings.finish(inboxes, Sums(sums))
-}
-
 /// Lends `produce` a channel for each layout, whose position is the tag of its messages. Gives the bytes that each has sent, and
 /// then the numbers.
 fn fill<const SHUFFLES: usize, const NUMBERS: usize>(
@@ -322,34 +294,10 @@ fn fill<const SHUFFLES: usize, const NUMBERS: usize>(
             send(rank, at as u64, message)
         }
     });
-    let channels =
-        std::array::from_fn(|at| Channel { team, layout: layouts[at], send: &senders[at], idle: Mutex::default() });
+    let channels = std::array::from_fn(|at| Channel::new(team, layouts[at], &senders[at]));
     let numbers = produce(&channels)?;
     channels.iter().try_for_each(Channel::flush)?;
     Ok(Sums::of(bytes.iter().map(|bytes| bytes.load(Relaxed)).chain(numbers)))
-}
-
-/// Handles the buckets of an inbox, and then those of the records that this sends, until the team has none left. All that takes
-/// one [step](Team::converse), so the records must be few. A bucket may be handled any number of times.
-#[track_caller]
-pub fn until_quiet(
-    team: &Team,
-    inbox: &Inbox,
-    handle: impl Fn(Bucket, &mut Outbox) -> Result<()> + Sync,
-) -> Result<()> {
-    /// Fewer words than this are handled sooner than threads are started.
-    const LEAST_SHARED_WORDS: usize = 1 << 10;
-    let staging = Staging::new(inbox.buckets.clone());
-    team.converse(|messages, send| {
-        messages.iter().try_for_each(|message| staging.accept(message.from, 0, &message.bytes))?;
-        staging.finish()?;
-        let channel = Channel { team, layout: inbox.layout, send, idle: Mutex::default() };
-        let indices = inbox.non_empty();
-        let tasks = indices.chunks(if inbox.words() < LEAST_SHARED_WORDS { usize::MAX } else { 1 }).collect();
-        channel
-            .map(tasks, |task, outbox| task.iter().try_for_each(|&index| handle(inbox.take(index)?, outbox)))
-            .map(drop)
-    })
 }
 
 /// Hands each message to the shuffle that its tag names.

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 use self::behind::Behind;
 pub use self::collectives::{Post, Volume};
+pub use self::conversation::Crew;
 use self::sharing::Sharing;
 pub use self::sharing::{Answer, Broker, SharedTasks, TaskKind};
 use crate::frame::Kind;

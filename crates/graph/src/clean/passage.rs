@@ -14,6 +14,7 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
+use thresh_shuffle::{Outbox, Segment, hand_over};
 
 use super::message::{Address, Edge, EndId, Path};
 
@@ -55,6 +56,14 @@ impl Passage {
         (0..2).filter(|&at| self.sides[at].is_mutual).map(offer)
     }
 
+    /// Hands it to a crew, which does the work of all rounds that are left, except on cycles.
+    pub fn hand_over(&self, outbox: &mut Outbox) -> thresh_exchange::Result<()> {
+        let link = |at: usize| self.ends[at].id.min(self.sides[at].edge.far.id).with(0) >> EndId::FREE_BITS;
+        let links = [0, 1].map(|at| self.sides[at].is_mutual.then(|| link(at)));
+        let id = self.ends[0].id.with(0) >> EndId::FREE_BITS;
+        hand_over(outbox, id, links, Row(self.sides.map(|side| (side.edge, side.is_mutual))))
+    }
+
     /// Ends a round, given the offer that each end has had. Says whether it takes part in the next.
     fn accept(&mut self, offers: [Option<Side>; 2], cycles: &mut Vec<Offer>) -> bool {
         let mut has_gone_round = false;
@@ -75,6 +84,35 @@ impl Passage {
                 (Edge { path: side.edge.path + offer.edge.path, ..offer.edge }, offer.is_mutual);
         }
         !has_gone_round && self.sides.iter().any(|side| side.is_mutual)
+    }
+}
+
+/// Passages that follow one another. In each direction it has the edge through all of them, and whether that is mutual.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Row([(Edge, bool); 2]);
+
+impl Segment for Row {
+    fn reverse(&mut self) {
+        self.0.reverse();
+    }
+
+    fn followed_by(self, next: Self) -> Self {
+        let through = |inner: Edge, (outer, is_mutual): (Edge, bool)| {
+            (Edge { path: inner.path + outer.path, ..outer }, is_mutual)
+        };
+        Self([through(next.0[0].0, self.0[0]), through(self.0[1].0, next.0[1])])
+    }
+}
+
+impl Row {
+    /// What a whole row offers the tables at its ends.
+    pub fn offers(self) -> impl Iterator<Item = Offer> {
+        let Self([first, last]) = self;
+        [(first, last), (last, first)].into_iter().filter(|it| it.0.1).map(|((near, _), (edge, _))| Offer {
+            to: near.far,
+            side: Side { edge, is_mutual: false, least: (near.far.id, None) },
+            is_cycle: false,
+        })
     }
 }
 
