@@ -138,6 +138,7 @@ pub fn configure(folder: &Path) -> Config {
             parts: false,
             routing: Routing::Auto,
             group_shards: None,
+            most_gathered_bytes: None,
             work_stealing_from: 64,
         },
         node: 0,

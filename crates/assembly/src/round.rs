@@ -138,8 +138,11 @@ fn finish<const W: usize>(
     carried: &Carried,
 ) -> Result<(Assembly, [KmerChecksum; 2])> {
     let team = context.team;
-    let ((mut graph, changes), survey) = if context.options.unitigs {
-        ((unitigs.into_graph::<W>(team)?, Changes::default()), None)
+    let ((graph, (kmers, changes)), survey) = if context.options.unitigs {
+        let mut graph = unitigs.into_graph::<W>(team)?;
+        graph.kept.extend(carried.kept(team)?);
+        let kmers = team.all_reduce(graph.kmer_checksum(team)?, |a, b| a + b)?;
+        ((graph, (kmers, Changes::default())), None)
     } else {
         let min_len = match used {
             Use::NextRound => None,
@@ -149,11 +152,9 @@ fn finish<const W: usize>(
         let mut graph = thresh_graph::clean::<W>(team, unitigs, rules, min_len)?;
         let survey = matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose()?;
         revise_shares(context)?;
-        (graph.finish()?, survey)
+        (graph.finish(carried.kept(team)?)?, survey)
     };
 
-    graph.kept.extend(carried.kept(team)?);
-    let (kmers, changes) = team.all_reduce((graph.kmer_checksum(team)?, changes), |a, b| (a.0 + b.0, a.1 + b.1))?;
     let solid = KmerChecksum { kmers: tally.solid, checksum: tally.solid_checksum };
     let balance = [kmers + changes.removed, carried.kmers + solid + changes.rescued];
     let mut statistics = carried.statistics.clone();

@@ -29,8 +29,12 @@ impl SavedSequences<'_> {
         if !saved.takes_more {
             return Ok(());
         }
-        let note = note()?;
-        sequences.save(self.context.team, |outline, chunks, piece| saved.save(&(outline, note), chunks, piece))
+        let team = self.context.team;
+        sequences.save(team, |outline, chunks, piece| {
+            // All three take one step.
+            let (chunks, note) = (team.gather_later(chunks), note()?);
+            saved.save_gathered(&(outline.get(team)?, note), &chunks.get(team)?, piece)
+        })
     }
 
     /// Gives this node's share of the saved sequences and their note, unless they are missing or damaged.

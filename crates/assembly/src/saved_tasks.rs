@@ -62,12 +62,20 @@ impl<'a> SavedTasks<'a> {
         tasks: Vec<usize>,
         piece: impl Fn(usize) -> Result<Vec<Word>> + Sync,
     ) -> Result<()> {
-        if self.takes_more {
-            let (team, by_rank) = (self.context.team, self.context.team.all_gather(tasks)?);
-            let (own, all) = (Parts::in_a_row(team, &Vec::from_iter(by_rank.iter().map(Vec::len))), by_rank.concat());
-            if !all.is_empty() {
-                self.add(self.next_slot().save_parts(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);
-            }
+        if self.takes_more { self.save_gathered(note, &self.context.team.all_gather(tasks)?, piece) } else { Ok(()) }
+    }
+
+    /// Does that in any case, given the tasks of each rank.
+    pub(crate) fn save_gathered(
+        &mut self,
+        note: &impl Serialize,
+        tasks: &[Vec<usize>],
+        piece: impl Fn(usize) -> Result<Vec<Word>> + Sync,
+    ) -> Result<()> {
+        let (own, all) =
+            (Parts::in_a_row(self.context.team, &Vec::from_iter(tasks.iter().map(Vec::len))), tasks.concat());
+        if !all.is_empty() {
+            self.add(self.next_slot().save_parts(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);
         }
         Ok(())
     }

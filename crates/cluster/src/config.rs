@@ -49,6 +49,9 @@ pub struct JobSpec {
     /// The number of shards whose records travel together. It follows from the size of the job, except in tests that
     /// make a small job send its shards as the largest do.
     pub group_shards: Option<usize>,
+    /// The remainder of work that [one node finishes](thresh_exchange::Team::gatherer). It follows from the team, except in tests that
+    /// make a small job take the rounds and the crews of a large one.
+    pub most_gathered_bytes: Option<usize>,
     /// Given this many batches for each member, those that are done cut batches for those that are not. Given as
     /// many for each thread, slow members also get fewer shards.
     pub work_stealing_from: usize,

@@ -177,6 +177,7 @@ impl Epochs {
             },
             links,
         );
+        config.spec.most_gathered_bytes.inspect(|&bytes| team.set_most_gathered_bytes(bytes));
         Ok((team, buffers))
     }
 

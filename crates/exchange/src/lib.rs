@@ -6,6 +6,7 @@
 //! - In an [exchange](Team::exchange), every node sends messages to any others. It ends like a barrier, and can add up
 //!   a few [numbers](Sums) on the way.
 //! - In an [all-reduce](Team::all_reduce), one value from each node is merged along a tree, and all get the result.
+//!   Values that are not needed yet [ride](Team::reduce_later) on the next one.
 //! - In a [gathering](Team::gather_and_scatter), one node gets all values along that tree, and answers each node.
 //! - A [light exchange](Team::exchange_light) sends a few small messages through a few nodes, which takes fewer
 //!   frames.
@@ -66,7 +67,7 @@ pub use shares::{Capacity, Shares};
 pub use sink::{Message, Sink};
 pub use steps::Step;
 pub use sums::Sums;
-pub use team::{Answer, Broker, Crew, Interrupter, Post, SharedTasks, TaskKind, Team, Volume};
+pub use team::{Answer, Broker, Crew, Interrupter, Later, Post, SharedTasks, TaskKind, Team, Volume};
 pub use transit::Inflow;
 
 use tokio::io::{AsyncRead, AsyncWrite};

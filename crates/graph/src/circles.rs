@@ -3,7 +3,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use thresh_dna::with_width;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Later, Result, Team};
+use thresh_rules::Coverage;
 use thresh_rules::circles::{SHORTEST_CIRCLE, leads_out};
 use thresh_shuffle::Record;
 
@@ -13,26 +14,56 @@ use crate::junction::JunctionSide;
 use crate::piece::Piece;
 use crate::sequence::Sequence;
 
+/// A unitig that ends where it begins: that junction, its id and its coverage.
+type Loop = (Vec<u64>, UnitigId, Coverage);
+
+/// The first half of a search for circles. Each half needs a reduction, on which it can [ride](Team::reduce_later).
+pub struct Loops<'a>(&'a UnitigGraph, Later<Vec<Loop>>);
+
+/// The second half: the loops of all nodes, and those that have an exit.
+pub struct Circles(BTreeSet<UnitigId>, Option<Later<Vec<UnitigId>>>);
+
 impl UnitigGraph {
     /// The circles among the unitigs of all nodes.
     pub fn circles(&self, team: &Team) -> Result<BTreeSet<UnitigId>> {
-        with_width!(self.k(), W => circles::<W>(team, self))
+        self.loops(team)?.circles(team)?.get(team)
+    }
+
+    /// Begins the search for them.
+    pub fn loops(&self, team: &Team) -> Result<Loops<'_>> {
+        let k = self.k();
+        let own = team.map(self.buckets(), |bucket| {
+            let unitigs = self.bucket(bucket)?;
+            let loops = unitigs.iter().filter(|it| it.sequence.len() >= SHORTEST_CIRCLE && is_loop(it.sequence, k));
+            let junction = |bases| with_width!(k, W => JunctionSide::<W>::at_end(bases, 0, k).junction.0.to_vec());
+            Ok(Vec::from_iter(loops.map(|it| (junction(it.sequence), it.id, it.coverage(k)))))
+        })?;
+        Ok(Loops(self, team.reduce_later(own.concat(), |own, other| [own, other].concat())))
     }
 }
 
-fn circles<const W: usize>(team: &Team, graph: &UnitigGraph) -> Result<BTreeSet<UnitigId>> {
+impl Loops<'_> {
+    /// Looks for their exits.
+    pub fn circles(self, team: &Team) -> Result<Circles> {
+        let (graph, loops) = (self.0, self.1.get(team)?);
+        let own = (!loops.is_empty()).then(|| with_width!(graph.k(), W => with_exits::<W>(team, graph, &loops)));
+        let with_exits = own.transpose()?.map(|own| team.reduce_later(own, |own, other| [own, other].concat()));
+        Ok(Circles(loops.iter().map(|it| it.1).collect(), with_exits))
+    }
+}
+
+impl Circles {
+    /// Their ids.
+    pub fn get(self, team: &Team) -> Result<BTreeSet<UnitigId>> {
+        let with_exits = self.1.map(|it| it.get(team)).transpose()?;
+        Ok(&self.0 - &with_exits.into_iter().flatten().collect())
+    }
+}
+
+/// The loops that a unitig of this node leads out of.
+fn with_exits<const W: usize>(team: &Team, graph: &UnitigGraph, loops: &[Loop]) -> Result<Vec<UnitigId>> {
     let k = graph.k();
     let junction = |bases: Sequence, end| JunctionSide::<W>::at_end(bases, end, k).junction.0;
-    let own_loops = team.map(graph.buckets(), |bucket| {
-        let unitigs = graph.bucket(bucket)?;
-        let loops = unitigs.iter().filter(|it| it.sequence.len() >= SHORTEST_CIRCLE && is_loop(it.sequence, k));
-        Ok(Vec::from_iter(loops.map(|it| (junction(it.sequence, 0).to_vec(), it.id, it.coverage(k)))))
-    })?;
-    let loops = team.all_reduce(own_loops.concat(), |own, other| [own, other].concat())?;
-    if loops.is_empty() {
-        return Ok(BTreeSet::new());
-    }
-
     let mut by_junction = HashMap::<&[u64], Vec<_>, foldhash::fast::FixedState>::default();
     loops.iter().for_each(|(junction, id, coverage)| by_junction.entry(junction).or_default().push((*id, *coverage)));
     let left_by = |bases: Sequence, coverage| {
@@ -49,6 +80,5 @@ fn circles<const W: usize>(team: &Team, graph: &UnitigGraph) -> Result<BTreeSet<
     with_exits.extend(team.map(graph.kept.iter().filter(|list| list.k == k).collect(), |list| {
         Ok(Vec::from_iter(Piece::read_all(&list.records.read()?).flat_map(|it| left_by(it.sequence, it.coverage(k)))))
     })?);
-    let with_exits = team.all_reduce(with_exits.concat(), |own, other| [own, other].concat())?;
-    Ok(&BTreeSet::from_iter(loops.iter().map(|it| it.1)) - &BTreeSet::from_iter(with_exits))
+    Ok(with_exits.concat())
 }

@@ -207,12 +207,16 @@ impl UnitigGraph {
     /// Computes the checksum of the k-mers in this node's unitigs, with the kept ones, from their sequences. No other node is
     /// involved.
     pub fn kmer_checksum(&self, team: &Team) -> Result<KmerChecksum> {
-        let (k, chunks) = (self.k(), self.unitigs.chunks.iter().collect());
-        let sums = team.map(chunks, |chunk: &StoredChunk| {
-            Ok(with_width!(k, W => KmerChecksum::of::<W>(chunk.read()?.pieces(), k)))
-        })?;
-        Ok(sums.into_iter().chain(team.map(self.kept.iter().collect(), KeptList::checksum)?).sum())
+        kmer_checksum(team, self.k(), &self.unitigs.chunks, &self.kept)
     }
+}
+
+/// See [`UnitigGraph::kmer_checksum`].
+pub(crate) fn kmer_checksum(team: &Team, k: usize, chunks: &[StoredChunk], kept: &[KeptList]) -> Result<KmerChecksum> {
+    let sums = team.map(chunks.iter().collect(), |chunk| {
+        Ok(with_width!(k, W => KmerChecksum::of::<W>(chunk.read()?.pieces(), k)))
+    })?;
+    Ok(sums.into_iter().chain(team.map(kept.iter().collect(), KeptList::checksum)?).sum())
 }
 
 /// Whether a unitig ends with the junction that it begins with.

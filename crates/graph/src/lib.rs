@@ -46,11 +46,12 @@ mod sequence;
 mod sorted;
 
 pub use checksum::KmerChecksum;
+pub use circles::{Circles, Loops};
 pub use clean::{Changes, EditableGraph, clean};
 pub use compact::Compactor;
 pub use contigs::{
-    Bases, BasesBuf, Contig, ContigList, Contigs, Outline, PAGE_BASES, SentPages, Sequences, Shelf, StoredContigs,
-    Text, page_ranges,
+    Bases, BasesBuf, Contig, ContigList, Contigs, LaterOutline, Outline, PAGE_BASES, SentPages, Sequences, Shelf,
+    StoredContigs, Text, page_ranges,
 };
 pub use fragments::Fragments;
 pub use graph::{Unitig, UnitigBucket, UnitigGraph};

@@ -35,13 +35,11 @@ impl SortedSequences {
                     .try_for_each(|piece| outbox.send_by_hash(bucket_hash::<W>(piece.sequence, k), &piece))
             })
         })?;
-        Self::of_inbox::<W>(team, k, inbox)
+        Self::number(team, k, layout, StoredChunk::of_inbox::<W>(team, k, inbox)?)
     }
 
-    /// Sorts and numbers the records that all nodes have sent by their [`bucket_hash`].
-    pub fn of_inbox<const W: usize>(team: &Team, k: usize, inbox: Inbox) -> Result<Self> {
-        let layout = inbox.layout();
-        let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
+    /// Numbers the sequences in the chunks of all nodes, which takes a reduction.
+    pub fn number(team: &Team, k: usize, layout: BucketLayout, chunks: Vec<StoredChunk>) -> Result<Self> {
         let counts = team.all_gather(Vec::from_iter(chunks.iter().map(|chunk| chunk.count as u64)))?;
         let ids = IdRanges::new(team, layout, counts.into_iter().flatten());
         Ok(Self { k, ids, chunks })
@@ -56,6 +54,11 @@ pub struct StoredChunk {
 }
 
 impl StoredChunk {
+    /// Sorts the records that all nodes have sent to this one by their [`bucket_hash`].
+    pub(crate) fn of_inbox<const W: usize>(team: &Team, k: usize, inbox: Inbox) -> Result<Vec<Self>> {
+        inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))
+    }
+
     /// Gives the chunk, from disk if it has been spilled.
     pub fn read(&self) -> io::Result<Loaded<'_, Chunk>> {
         self.cell.read()

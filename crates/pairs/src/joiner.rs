@@ -1,10 +1,10 @@
 //! The steps from a graph to contigs and scaffolds, in order, and what they hand on to each other.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{Contigs, Sequences, StoredContigs, UnitigGraph};
+use thresh_graph::{Circles, Contigs, Sequences, StoredContigs, UnitigGraph};
 use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::{Inserts, MOST_LATER_EXTENSIONS, PairRules, Unusable};
 
@@ -57,6 +57,8 @@ pub struct Joiner<'a> {
     index: LazyIndex<'a>,
     /// A team that knows the inserts needs the placements only to recruit, and for the scaffolds.
     placed: OnceCell<PlacedReads>,
+    /// They are looked for while the reads are placed, since that has reductions to ride on.
+    circles: Cell<Option<Circles>>,
     /// The inserts, as measured in the graph.
     pub inserts: Inserts,
     /// The inserts of each lane, the distant pairs included.
@@ -86,17 +88,19 @@ impl<'a> Input<'a> {
 impl<'a> Joiner<'a> {
     /// Measures the inserts, or says why the pairs cannot be used.
     pub fn new(team: &Team, input: Input<'a>) -> Result<Result<Self, Unusable>> {
-        let (index, placed) = (input.index(), OnceCell::new());
+        let (index, placed, circles) = (input.index(), OnceCell::new(), Cell::new(None));
         let (sample, lanes) = match input.waypoints.inserts() {
             Some(saved) => saved,
             None => {
+                let loops = input.graph.loops(team)?;
                 let placed = input.place(team, &index, &placed)?;
+                circles.set(Some(loops.circles(team)?));
                 let measured = measure_inserts(team, input.graph, placed, input.batches)?;
                 input.waypoints.save_placements(&Vec::from_iter(placed.batches.iter().map(|it| it.0)), &measured)?;
                 measured
             }
         };
-        Ok(sample.inserts().map(|inserts| Self { input, index, placed, inserts, lanes, distant: None }))
+        Ok(sample.inserts().map(|inserts| Self { input, index, placed, circles, inserts, lanes, distant: None }))
     }
 
     /// Extends and joins the anchors. Gives this node's lists of the contigs and of the alternates, and its share of the figures.
@@ -112,7 +116,7 @@ impl<'a> Joiner<'a> {
         }
         let joins = layout.join(team)?;
         announce(Step::Spell);
-        joins.spell(team)
+        joins.spell(team, self.circles.take().map_or_else(|| setting.graph.circles(team), |it| it.get(team))?)
     }
 
     /// Finds the pairs that lie far apart in the contigs, if there are so many that the unitigs must be joined again without them.

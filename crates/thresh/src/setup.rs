@@ -116,6 +116,7 @@ pub fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
         most_copies: cluster.copies.into(),
         routing: if cluster.relay { Routing::TwoHop } else { Routing::Auto },
         group_shards: None,
+        most_gathered_bytes: None,
         work_stealing_from: WORK_STEALING_FROM_BATCHES,
     })
 }

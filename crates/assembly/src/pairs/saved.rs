@@ -32,6 +32,10 @@ impl PassCheckpoints<'_> {
 }
 
 impl PassStore for PassCheckpoints<'_> {
+    fn follows_another_team(&self) -> bool {
+        self.context.tuning.follows_another_team
+    }
+
     fn is_under_churn(&self) -> bool {
         self.context.tuning.is_under_churn
     }

@@ -48,6 +48,8 @@ pub enum Run {
     MatePairs,
     /// Like `Random`, but the shards are sent in groups, as those of the largest jobs are.
     GroupedShards,
+    /// Like `Paired`, but crews of several nodes finish what one would, and the faults aim at that.
+    Crews,
     /// Like `Random`, but the job evaluates assemblies.
     Evaluation,
     /// Several jobs follow each other at the same addresses, and meet what the others have left.
@@ -147,7 +149,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         return Verdict { digest: 0, tally: world::series::run(Workload::draw(true)) };
     }
     let (mut workload, mut schedule) = (Workload::draw(!matches!(how, Run::Basic)), schedule::draw());
-    if let Run::Paired | Run::AimedAtPairs = how {
+    if let Run::Paired | Run::AimedAtPairs | Run::Crews = how {
         crate::lanes::pair_up(&mut workload);
     }
     if let Run::MatePairs = how {
@@ -163,6 +165,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     }
     if let Run::Random
     | Run::GroupedShards
+    | Run::Crews
     | Run::Paired
     | Run::AimedAtPairs
     | Run::MatePairs
@@ -176,6 +179,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     }
     if let Run::AimedAtPairs | Run::MatePairs | Run::Libraries = how {
         schedule::aim_at(&schedule::PHASES_OF_PAIRS, &mut schedule);
+    }
+    if let Run::Crews = how {
+        workload.spec.most_gathered_bytes = Some(entropy::pick(&[30, 100, 400, 2000]));
+        schedule::aim_at(&schedule::PHASES_WITH_CREWS, &mut schedule);
     }
     if let Run::LongReads = how {
         schedule::aim_at(&[thresh_cluster::Phase::named("span")], &mut schedule);

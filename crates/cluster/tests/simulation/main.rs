@@ -110,6 +110,15 @@ fn faults_while_pairs_join_the_unitigs_keep_every_promise() {
 }
 
 #[test]
+fn faults_while_crews_finish_remainders_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..80);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Crews);
+    for phase in schedule::PHASES_WITH_CREWS.iter().filter(|_| seeds.clone().count() >= 80) {
+        assert!(tally.get(&format!("faults in phase {phase}")).is_some_and(|&times| times > 0), "no fault in {phase}");
+    }
+}
+
+#[test]
 fn seeds_with_mate_pairs_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..100);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::MatePairs);

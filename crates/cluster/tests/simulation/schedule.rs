@@ -234,6 +234,9 @@ pub fn prolong_standby(faults: &mut [Fault]) {
     (faults[0].trigger, faults[1].trigger) = (Trigger::During { phase: Phase::INGEST, odds: 3 }, Trigger::After(delay));
 }
 
+/// The phases in which a crew may finish a remainder of work.
+pub const PHASES_WITH_CREWS: [Phase; 3] = [Phase::JOIN, Phase::CLEAN, Phase::SPELL];
+
 /// Moves half of the faults that wait for a phase after ingest to one of these.
 pub fn aim_at(phases: &[Phase], faults: &mut [Fault]) {
     for fault in faults {

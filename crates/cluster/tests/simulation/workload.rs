@@ -150,6 +150,7 @@ impl Workload {
             parts: one_in(5),
             routing: pick(&[Routing::Direct, Routing::TwoHop]),
             group_shards: None,
+            most_gathered_bytes: None,
             work_stealing_from: 0,
             run_id: None,
             keep_state: false,

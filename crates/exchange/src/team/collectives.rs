@@ -208,6 +208,21 @@ impl Team {
         merge: impl Fn(T, T) -> T,
         finish: impl FnOnce(T) -> R,
     ) -> Result<R> {
+        let mut riders = self.take_riders();
+        let own = (value, riders.own_values());
+        let merge = |a: (T, _), b: (T, _)| (merge(a.0, b.0), riders.merge(a.1, b.1));
+        let (result, merged) = self.reduce_along_tree(own, merge, |(value, merged)| (finish(value), merged))?;
+        riders.deliver(merged);
+        Ok(result)
+    }
+
+    #[track_caller]
+    fn reduce_along_tree<T: Serialize + DeserializeOwned, R: Serialize + DeserializeOwned>(
+        &self,
+        value: T,
+        merge: impl Fn(T, T) -> T,
+        finish: impl FnOnce(T) -> R,
+    ) -> Result<R> {
         let step = self.begin_step()?;
         let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
         let value_of = |child| decode(child, &self.receive_value(child)?);

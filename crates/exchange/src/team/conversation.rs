@@ -105,6 +105,7 @@ impl Team {
         open: impl FnOnce(&Post) -> Result<Vec<Vec<u8>>>,
         mut handle: impl FnMut(&Post, &[Message], &Sender) -> Result<()>,
     ) -> Result<Sums> {
+        tracing::debug!("a crew of {} nodes finishes the work at {}", crew.size(), std::panic::Location::caller());
         let (conversation, mut queue) = mpsc::unbounded_channel();
         let talk = |post: &Post| {
             let openings = open(post)?;

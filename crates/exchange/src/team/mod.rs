@@ -4,6 +4,7 @@
 mod behind;
 mod collectives;
 mod conversation;
+mod riders;
 mod sharing;
 
 use std::pin::pin;
@@ -23,6 +24,8 @@ use tokio::time::Instant;
 use self::behind::Behind;
 pub use self::collectives::{Post, Volume};
 pub use self::conversation::Crew;
+pub use self::riders::Later;
+use self::riders::Rider;
 use self::sharing::Sharing;
 pub use self::sharing::{Answer, Broker, SharedTasks, TaskKind};
 use crate::frame::Kind;
@@ -42,6 +45,7 @@ pub struct Team {
     shares: Mutex<Arc<Shares>>,
     capacities: OnceLock<Arc<[Capacity]>>,
     most_gathered_bytes: AtomicUsize,
+    riders: Mutex<Vec<Rider>>,
     pool: Arc<Pool>,
     scheduler: Arc<dyn Scheduler>,
     runtime: Handle,
@@ -92,6 +96,7 @@ impl Team {
             shares: Mutex::new(Arc::new(Shares::new(&vec![1; setup.grid.size()]))),
             capacities: OnceLock::new(),
             most_gathered_bytes: setup.grid.most_gathered_bytes().into(),
+            riders: Mutex::default(),
             pool: setup.pool,
             scheduler: setup.scheduler,
             runtime: Handle::current(),

@@ -32,11 +32,11 @@ use self::message::Verdict;
 use self::unitig_store::UnitigStore;
 use crate::checksum::KmerChecksum;
 use crate::glue::{Glued, Gluing, OverlapLength};
-use crate::graph::{UnitigGraph, survey};
+use crate::graph::{UnitigGraph, kmer_checksum, survey};
 use crate::join::Unitigs;
 use crate::kept::KeptList;
 use crate::piece::{DELETED, Piece, SET_ASIDE};
-use crate::sorted::{SortedSequences, bucket_hash};
+use crate::sorted::{SortedSequences, StoredChunk, bucket_hash};
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
 /// plus the rescued ones equal those of the graph, with its kept unitigs, plus the removed ones.
@@ -163,8 +163,9 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         Ok(())
     }
 
-    /// Glues the unitigs as has been decided, and sorts and numbers those that are left. Also gives what this node has changed.
-    pub fn finish(self) -> Result<(UnitigGraph, Changes)> {
+    /// Glues the unitigs as has been decided, and sorts and numbers those that are left. Those of `earlier` rounds are kept with the
+    /// ones that are set aside. Also gives the [k-mers](UnitigGraph::kmer_checksum) that all nodes then have, and what all have changed.
+    pub fn finish(self, earlier: Vec<KeptList>) -> Result<(UnitigGraph, (KmerChecksum, Changes))> {
         let (team, k, mut changes) = (self.junctions.team, self.k, self.changes);
         let Glued { unitigs, team_words, .. } = self.glue()?;
         let (layout, sources) = (BucketLayout::for_words(team, team_words), unitigs.sources().collect());
@@ -184,8 +185,10 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
             Ok((kept, KmerChecksum::of::<W>(Piece::read_all(&deleted), k)))
         })?;
         changes.removed = taken_out.iter().map(|it| it.1).sum();
-        let kept = taken_out.into_iter().filter_map(|it| it.0).collect();
-        Ok((UnitigGraph { unitigs: SortedSequences::of_inbox::<W>(team, k, inbox)?.into(), kept }, changes))
+        let kept = Vec::from_iter(taken_out.into_iter().filter_map(|it| it.0).chain(earlier));
+        let chunks = StoredChunk::of_inbox::<W>(team, k, inbox)?;
+        let sums = team.reduce_later((kmer_checksum(team, k, &chunks, &kept)?, changes), |a, b| (a.0 + b.0, a.1 + b.1));
+        Ok((UnitigGraph { unitigs: SortedSequences::number(team, k, layout, chunks)?.into(), kept }, sums.get(team)?))
     }
 
     fn glue(self) -> Result<Glued> {

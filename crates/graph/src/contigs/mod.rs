@@ -25,7 +25,7 @@ use thresh_rules::format::Visit;
 
 pub use self::bases::{Bases, BasesBuf, PAGE_BASES, page_ranges};
 pub use self::list::{Contig, ContigList, StoredContigs};
-pub use self::saved::Outline;
+pub use self::saved::{LaterOutline, Outline};
 pub use self::shelf::{SentPages, Shelf};
 use self::sorted::Chunks;
 pub use self::sorted::Contigs;

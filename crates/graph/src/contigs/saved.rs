@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Later, Result, Team};
 use thresh_shuffle::{BucketLayout, Record, RecordList, Word};
 
 use super::Sequences;
@@ -46,11 +46,12 @@ struct Kind {
 }
 
 impl Sequences {
-    /// Gives `save` the outline, the chunk of each of this node's pieces, and a way to read those. The whole team must call this.
+    /// Gives `save` a way to get the outline, the chunk of each of this node's pieces, and a way to read those. The whole team must call
+    /// this. The outline takes a step, unless `save` has taken a reduction first.
     pub fn save<T>(
         &self,
         team: &Team,
-        save: impl FnOnce(Outline, Vec<usize>, &(dyn Fn(usize) -> Result<Vec<Word>> + Sync)) -> Result<T>,
+        save: impl FnOnce(LaterOutline, Vec<usize>, &(dyn Fn(usize) -> Result<Vec<Word>> + Sync)) -> Result<T>,
     ) -> Result<T> {
         let Self { alternate_bases, listed, accounted_for, kmers, .. } = *self;
         let describe = |it: &Contigs| Kind {
@@ -59,7 +60,7 @@ impl Sequences {
             any_is_long: it.any_is_long(),
         };
         let (k, kinds, checksum) = (self.contigs.k, self.kinds().map(|it| it.map(describe)), self.checksum(team)?);
-        let outline = Outline { k, kinds, checksum, alternate_bases, listed, accounted_for, kmers };
+        let outline = Outline { k, kinds, checksum: 0, alternate_bases, listed, accounted_for, kmers };
 
         let (mut numbers, chunks, mut pages) = (outline.own_chunks(team), self.chunks(), Vec::new());
         for (at, &(kind, chunk)) in chunks.iter().enumerate().filter(|(_, (kind, _))| kind.any_is_long()) {
@@ -71,7 +72,10 @@ impl Sequences {
             })?;
         }
         let piece = |head: [u64; 2], list: &RecordList| Ok([&head.map(u64::to_le_bytes), &list.read()?[..]].concat());
-        save(outline, numbers, &|index| match chunks.get(index).map(|&(kind, chunk)| (&kind.chunks, chunk)) {
+        save(LaterOutline(outline, checksum), numbers, &|index| match chunks
+            .get(index)
+            .map(|&(kind, chunk)| (&kind.chunks, chunk))
+        {
             Some((Chunks::Listed { lists, .. }, chunk)) => piece(RECORDS, &lists[chunk]),
             Some((Chunks::Unitigs(_), _)) => unreachable!("plain unitigs are saved as a graph"),
             None => {
@@ -89,13 +93,23 @@ impl Sequences {
         self.kinds().into_iter().flatten().flat_map(|kind| (0..kind.chunks()).map(move |it| (kind, it))).collect()
     }
 
-    fn checksum(&self, team: &Team) -> Result<u64> {
+    fn checksum(&self, team: &Team) -> Result<Later<u64>> {
         let sums = team.map(self.chunks(), |(kind, chunk)| {
             let mut sum = 0_u64;
             kind.for_each(chunk, |name, contig| sum = sum.wrapping_add(contig.checksum().wrapping_mul(2 * name + 1)))?;
             Ok(sum)
         })?;
-        team.all_reduce(sums.into_iter().fold(0, u64::wrapping_add), u64::wrapping_add)
+        Ok(team.reduce_later(sums.into_iter().fold(0, u64::wrapping_add), u64::wrapping_add))
+    }
+}
+
+/// An outline whose checksum is still on its way.
+pub struct LaterOutline(Outline, Later<u64>);
+
+impl LaterOutline {
+    /// The whole team must call this.
+    pub fn get(self, team: &Team) -> Result<Outline> {
+        Ok(Outline { checksum: self.1.get(team)?, ..self.0 })
     }
 }
 
@@ -140,7 +154,7 @@ impl Outline {
         let [contigs, alternates, scaffolds] = kinds.map(|kind| kind.map(&mut fill).transpose());
         let (contigs, alternates, scaffolds) = (contigs?.expect("there are contigs"), alternates?, scaffolds?);
         let sequences = Sequences { contigs, alternates, scaffolds, alternate_bases, listed, accounted_for, kmers };
-        Ok((sequences.checksum(team)? == checksum).then_some(sequences))
+        Ok((sequences.checksum(team)?.get(team)? == checksum).then_some(sequences))
     }
 }
 
@@ -171,7 +185,7 @@ mod tests {
             let (alternates, alternate_bases, listed, accounted_for, kmers) = Default::default();
             let all = Sequences { contigs, alternates, scaffolds, alternate_bases, listed, accounted_for, kmers };
             all.save(team, |outline, chunks, piece| {
-                Ok((outline, Vec::from_iter(chunks.into_iter().zip((0..).map(|at| piece(at).unwrap())))))
+                Ok((outline.get(team)?, Vec::from_iter(chunks.into_iter().zip((0..).map(|at| piece(at).unwrap())))))
             })
         });
         let (outlines, pieces): (Vec<_>, Vec<_>) = saved.into_iter().map(Result::unwrap).unzip();

@@ -123,7 +123,8 @@ pub fn assemble_clean<const W: usize>(
     layout: Layout,
 ) -> Assembly {
     run(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs| {
-        clean::<W>(team, unitigs, rules, min_len).unwrap().finish().unwrap()
+        let (graph, (_, changes)) = clean::<W>(team, unitigs, rules, min_len).unwrap().finish(Vec::new()).unwrap();
+        (graph, if team.rank() == 0 { changes } else { Changes::default() })
     })
 }
 
@@ -136,7 +137,7 @@ pub fn with_cleaned_graph<const W: usize, T: Send>(
     inspect: impl Fn(&Team, UnitigGraph) -> T + Sync,
 ) -> Vec<T> {
     with_graph(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs, _| {
-        inspect(team, clean::<W>(team, unitigs, rules, min_len).unwrap().finish().unwrap().0)
+        inspect(team, clean::<W>(team, unitigs, rules, min_len).unwrap().finish(Vec::new()).unwrap().0)
     })
 }
 

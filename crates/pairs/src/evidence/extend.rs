@@ -134,7 +134,7 @@ impl<'a> Evidence<'a> {
         let (setting, graph) = (self.setting, self.setting.graph);
         // Few graphs have more ends of anchors than they have unitigs.
         let ends = graph.ids().total();
-        if let Some(completed) = memo.complete(team, setting, recruiter, pass.store.is_under_churn())? {
+        if let Some(completed) = memo.complete(team, setting, recruiter, pass.store)? {
             on_recruited();
             return self.run_pass::<W>(team, pass, ends, Some(memo), |bucket, _, _| completed.take(bucket));
         }

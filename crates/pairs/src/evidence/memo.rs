@@ -12,6 +12,7 @@ use thresh_shuffle::{Inbox, Outbox, Record, RecordList, Word, all_to_all};
 use super::consensus::Extender;
 use super::extensions::NewExtension;
 use super::recruit::Recruiter;
+use super::saved::PassStore;
 use super::wanted::{Proxies, WantedEnds};
 use crate::setting::Setting;
 
@@ -29,11 +30,14 @@ impl ExtensionMemo {
     ///
     /// They are not used unless half of the buckets were done, or the team is under churn. A team that recruits for some ends alone must search the
     /// reads again before each later pass, which would cost more than the others save.
-    fn recall(&self, team: &Team, setting: Setting, is_under_churn: bool) -> Result<Option<Inbox>> {
+    fn recall(&self, team: &Team, setting: Setting, store: &dyn PassStore) -> Result<Option<Inbox>> {
         let lists = self.0.lock().clone();
         let own = (lists.len(), lists.iter().map(|list| list.words() as u64).sum());
-        let (buckets, words) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
-        if words == 0 || !is_under_churn && 2 * buckets < team.size() * setting.graph.ids().local_buckets() {
+        let (buckets, words) = match store.follows_another_team() {
+            true => team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?,
+            false => (0, 0),
+        };
+        if words == 0 || !store.is_under_churn() && 2 * buckets < team.size() * setting.graph.ids().local_buckets() {
             self.0.lock().clear();
             return Ok(None);
         }
@@ -52,9 +56,9 @@ impl ExtensionMemo {
         team: &Team,
         setting: Setting,
         recruiter: &Recruiter,
-        is_under_churn: bool,
+        store: &dyn PassStore,
     ) -> Result<Option<Completed>> {
-        let Some(recalled) = self.recall(team, setting, is_under_churn)? else { return Ok(None) };
+        let Some(recalled) = self.recall(team, setting, store)? else { return Ok(None) };
         let (Setting { graph, rules, .. }, ids) = (setting, setting.graph.ids());
         let others = |bucket| {
             let mut are_known = vec![false; 2 * ids.of_local_bucket(bucket).count()];

@@ -44,6 +44,11 @@ pub trait PassStore {
     /// Whether the team is likely to be interrupted. It then works in smaller steps, and saves each pass.
     fn is_under_churn(&self) -> bool;
 
+    /// Whether any node may remember the work of an earlier team.
+    fn follows_another_team(&self) -> bool {
+        true
+    }
+
     /// Saves some passes, before the last of which so many ends were `open`. This node has `parts` parts, whose bytes `part` gives.
     fn save(
         &self,

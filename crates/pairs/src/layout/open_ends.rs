@@ -61,6 +61,11 @@ impl Walk {
     fn end(&self, at: usize) -> UnitigEnd {
         UnitigEnd::from_number(self.ends[at] >> 16)
     }
+
+    /// Whether it may use the anchor that it has just reached, given the steps of the unitigs from `first_id` on.
+    fn enters(&self, steps: &[Step], first_id: UnitigId) -> bool {
+        self.len == 1 || steps[self.end(self.len - 1).place_from(first_id)] & HAS_NEXT != 0
+    }
 }
 
 impl Record<'_> for Walk {
@@ -107,8 +112,9 @@ impl Layout<'_> {
         if before.is_some_and(|before| !is_worth_extending_again(before.count, count)) {
             return Ok(None);
         }
-        // The first step has reached the first anchor behind, and the last one delivers the requests of the longest walks.
-        for step in 0..MOST_ANCHORS_BEHIND {
+        // The first step has reached the first anchor behind, and the last one delivers the requests of walks that meet
+        // their first change at the last. Before the first of these passes, every anchor counts as changed.
+        for step in 0..MOST_ANCHORS_BEHIND - usize::from(before.is_none()) {
             let words = inbox.team_words() + if step == 0 { passed_over.team_words() } else { 0 };
             if words == 0 {
                 break;
@@ -124,7 +130,9 @@ impl Layout<'_> {
         let requests = team.map(graph.buckets(), |bucket| {
             let (anchors, first_id) = (self.anchors[bucket].read()?, graph.ids().of_local_bucket(bucket).start);
             let (walks, mut requests) = ([ended.take(bucket)?, inbox.take(bucket)?], Vec::new());
-            for walk in walks.iter().flat_map(|walks| walks.records::<Walk>()) {
+            let steps = steps[bucket].read()?;
+            let is_asking = |walk: &Walk| walk.is_over || walk.enters(&steps, first_id);
+            for walk in walks.iter().flat_map(|walks| walks.records::<Walk>()).filter(is_asking) {
                 let (behind, distance) = (walk.end(walk.len - 1), (walk.ends[walk.len - 1] as u16).into());
                 let coverage = anchors[behind.place_from(first_id) / 2].coverage();
                 Request { behind, open: walk.end(0), distance, coverage }.write(&mut requests);
@@ -182,7 +190,7 @@ impl Walker<'_> {
         self.walk_on(steps, Walk { is_changed: flags == IS_CHANGED, is_late: true, ..Walk::new(end) }, outbox)
     }
 
-    /// Takes a walk one anchor further back. If it ends here, each of its ends is asked for its reads.
+    /// Takes a walk one anchor further back. Once it has met a change, each of its ends is asked for its reads.
     fn walk_on(&mut self, steps: &[Step], mut walk: Walk, outbox: &mut Outbox) -> Result<()> {
         let (last, distance) = (walk.end(walk.len - 1), walk.ends[walk.len - 1] as u16);
         if walk.is_over {
@@ -190,21 +198,21 @@ impl Walker<'_> {
             return Ok(());
         }
         let [facing, onward] = [last, last.opposite()].map(|end| steps[end.place_from(self.first_id)]);
-        let (is_entered, bases) = (walk.len == 1 || facing & HAS_NEXT != 0, onward as u16 >> 2);
-        walk.is_changed |= facing & IS_CHANGED != 0;
+        let (is_entered, bases) = (walk.enters(steps, self.first_id), onward as u16 >> 2);
+        if !walk.is_changed && facing & IS_CHANGED != 0 {
+            walk.is_changed = true;
+            (1..walk.len).try_for_each(|len| {
+                self.setting.send(outbox, walk.end(len - 1).unitig(), &Walk { len, is_over: true, ..walk })
+            })?;
+        }
+        if walk.is_changed && is_entered {
+            walk.write(&mut self.ended);
+        }
         let is_near = bases > 0 && i32::from(distance + bases) < self.setting.inserts.longest;
         if is_entered && is_near && walk.len + usize::from(walk.is_late) <= MOST_ANCHORS_BEHIND {
             (walk.ends[walk.len], walk.len) = (onward >> 16 << 16 | u64::from(distance + bases), walk.len + 1);
             return self.setting.send(outbox, walk.end(walk.len - 1).unitig(), &walk);
         }
-        if !walk.is_changed {
-            return Ok(());
-        }
-        if is_entered {
-            walk.write(&mut self.ended);
-        }
-        (1..walk.len).try_for_each(|len| {
-            self.setting.send(outbox, walk.end(len - 1).unitig(), &Walk { len, is_over: true, ..walk })
-        })
+        Ok(())
     }
 }

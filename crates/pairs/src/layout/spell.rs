@@ -130,11 +130,10 @@ impl Joins<'_> {
 
     /// Closes the loops, and spells the chains and the unitigs that are written alone. Gives the contigs, the alternates and this
     /// node's figures.
-    pub fn spell(mut self, team: &Team) -> Result<([Vec<StoredContigs>; 2], Figures)> {
+    pub fn spell(mut self, team: &Team, circles: BTreeSet<UnitigId>) -> Result<([Vec<StoredContigs>; 2], Figures)> {
         let labels = self.label_chains(team)?;
         let merged = self.close_loops(team, &labels)?;
         let Setting { graph, rules, totals, .. } = self.evidence.setting;
-        let circles = graph.circles(team)?;
         let flanks = rules.keeps_alleles.then(|| Flanks::send(team, graph)).transpose()?;
         // Each task frees its own cells.
         let tasks = self.evidence.buckets.into_iter().zip(self.anchors).zip(self.joins).zip(labels).enumerate();

@@ -60,7 +60,7 @@ pub fn join_with_memos(
                 if rules.collapses {
                     graph.merge_alleles(&rules)?;
                 }
-                (graph.finish()?.0, rules)
+                (graph.finish(Vec::new())?.0, rules)
             });
 
             let share: Vec<_> = (team.rank()..batches.len()).step_by(nodes).collect();

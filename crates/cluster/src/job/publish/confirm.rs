@@ -86,6 +86,10 @@ pub(super) fn list_published(
 pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Result<Option<Confirmed>> {
     let (member, team, config) = (out.member, &out.member.team, out.config);
     let remembered = own.lock().clone();
+    // In the first team, either all members have published or none has.
+    if remembered.is_none() && !member.follows_another_team {
+        return Ok(None);
+    }
     let known =
         (remembered.as_ref().map(|it| it.outline.clone()), config.keeping_of(out.updates.job()).unwrap_or_default());
     let (latest, keeping) = team.all_reduce(known, |a, b| (a.0.max(b.0), a.1.max(b.1)))?;

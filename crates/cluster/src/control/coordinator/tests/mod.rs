@@ -39,6 +39,7 @@ fn config() -> Config {
         parts: false,
         routing: Routing::Direct,
         group_shards: None,
+        most_gathered_bytes: None,
         work_stealing_from: 0,
         run_id: None,
         keep_state: false,
