@@ -99,6 +99,25 @@ fn hostile_graphs_are_cleaned_as_the_reference_cleans_them() {
     assert!(rescues > 50 && removals > 50, "only {rescues} graphs had a rescue and {removals} a removal");
 }
 
+/// The seeds set the limit of a crew, which so takes over at once, after some rounds of doubling, or not at all.
+#[test]
+fn long_rows_and_cycles_of_passages_are_joined_on_any_crew() {
+    for (seed, tips) in (0..5).flat_map(|seed| [9, 40, 64, 300].map(|tips| (seed, tips))) {
+        let (mut rng, k, mut reads) = (Rng::with_seed(seed), 31, Vec::new());
+        let line = random_letters(&mut rng, 70 * tips);
+        let cycle = crate::hostile::round(&random_letters(&mut rng, 70 * tips), k);
+        for molecule in [line, cycle].iter().take(1 + usize::from(tips != 64)) {
+            reads.extend(vec![molecule.clone(); 30]);
+            for start in (0..molecule.len() - 70).step_by(70) {
+                reads.extend(vec![[&molecule[start..start + 40], &random_letters(&mut rng, 8)].concat(); 2]);
+            }
+        }
+        let layout = Layout { partitions: 50, nodes: 12, threads: 1, seed };
+        let changes = check(&reads, &options(&[k], Some(2), 0), layout);
+        assert!(changes.removed.kmers >= 5 * tips as u64, "{changes:?}");
+    }
+}
+
 /// Two 62-mers with one fingerprint, whose digests choose one bucket as well. The hash can be inverted.
 fn colliding_junctions() -> [Vec<u8>; 2] {
     const SEED: u64 = 0x9e37_79b9_7f4a_7c15;
