@@ -152,7 +152,7 @@ impl Measured<'_> {
             (GivenAs::MatePairs, found) => return Some(found.err()?.warning(self.lanes[0].files.join(" and "))),
             (_, Ok(_)) => "look like mate pairs; give them with --mate-pairs R1,R2",
             (_, Err(NoMatePairs::HiC)) => {
-                "look like Hi-C pairs; leave them out if they are, and otherwise check that the files are in step"
+                "look like Hi-C pairs; give them with --hic R1,R2 if they are, and otherwise check that the files are in step"
             }
             (_, Err(NoMatePairs::Short)) if has_joined && self.inserts.is_none() => {
                 "only count towards the graph, since too few of them could be placed at the last k; give a lesser one with -k \

@@ -26,6 +26,9 @@ pub(crate) fn id_of(job: JobKey, JobSpec { options, task, parts, .. }: &JobSpec)
     let (id, command) = match task {
         Task::Assemble => (hash_of(&(job.job, options, None::<()>, parts)), 0),
         Task::Evaluate(it) => (hash_of(&(job.job, options, Some(&it.assemblies), parts)), it.command),
+        Task::AssembleAlong(it) | Task::Scaffold { genomes: it, .. } => {
+            (hash_of(&(job.job, options, &it.assemblies, task.assembles(), parts)), it.command)
+        }
         Task::Count { .. } | Task::Matrix(_) => (hash_of(&(job.job, options, task.summary(), parts)), 0),
     };
     id & !CLOSINGS | (job.closings.unwrap_or(0) ^ command) & CLOSINGS
@@ -44,8 +47,7 @@ pub(crate) fn are_akin(a: u64, b: u64) -> bool {
 /// The result that `job` may replace. That includes an evaluation which it has published before it was killed, since the
 /// assemblies may have changed meanwhile.
 pub(crate) fn forfeited(config: &Config, job: JobKey) -> Option<u64> {
-    let is_outdated =
-        |&found: &u64| matches!(config.spec.task, Task::Evaluate(_)) && are_akin(found, assembly_id(config, job));
+    let is_outdated = |&found: &u64| config.spec.task.fasta().is_some() && are_akin(found, assembly_id(config, job));
     config.forfeited.or(config.published.filter(is_outdated))
 }
 

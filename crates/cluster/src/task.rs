@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use thresh_files::out::{ERRORS, KMER_INDEX, KMER_RECORDS, MATRIX, SEQUENCES, large_files_of_assembly};
+use thresh_files::out::{
+    AGP, DOUBTS, ERRORS, KMER_INDEX, KMER_RECORDS, MATRIX, SCAFFOLDS, SEQUENCES, SIZES, large_files_of_assembly,
+};
 use thresh_panel::Panel;
 use thresh_rules::Options;
 
@@ -24,9 +26,18 @@ pub enum Task {
     },
     /// The matrix of some tables. The job has no reads. The panel has the checksum of each table, so it stands for their content.
     Matrix(Arc<Panel>),
+    /// Contigs of the reads, and their order along the one genome of a relative.
+    AssembleAlong(EvaluationSpec),
+    /// An order of given contigs.
+    Scaffold {
+        /// The contigs, and then any relative.
+        genomes: EvaluationSpec,
+        /// Whether the job has reads, all of which are Hi-C.
+        has_hic: bool,
+    },
 }
 
-/// What `thresh evaluate` compares with the reads.
+/// The FASTA files that a job reads besides its reads, such as those that `thresh evaluate` compares with them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EvaluationSpec {
     /// The absolute path of each assembly. One node that can read it is enough.
@@ -40,7 +51,25 @@ pub struct EvaluationSpec {
 impl Task {
     /// Whether it works on reads.
     pub fn has_reads(&self) -> bool {
-        !matches!(self, Self::Matrix(_))
+        !matches!(self, Self::Matrix(_) | Self::Scaffold { has_hic: false, .. })
+    }
+
+    /// Whether it makes contigs.
+    pub fn assembles(&self) -> bool {
+        matches!(self, Self::Assemble | Self::AssembleAlong(_))
+    }
+
+    /// Its FASTA files, if it has any.
+    pub fn fasta(&self) -> Option<&EvaluationSpec> {
+        match self {
+            Self::Evaluate(spec) | Self::AssembleAlong(spec) | Self::Scaffold { genomes: spec, .. } => Some(spec),
+            Self::Assemble | Self::Count { .. } | Self::Matrix(_) => None,
+        }
+    }
+
+    /// The paths of those.
+    pub fn genomes(&self) -> &[PathBuf] {
+        self.fasta().map_or(&[], |spec| &spec.assemblies)
     }
 
     /// The assemblies that it evaluates, if any.
@@ -51,7 +80,8 @@ impl Task {
     /// Its large results. The first of them appears last, unless they are left in parts.
     pub fn large_files(&self, options: &Options) -> Vec<&'static str> {
         match self {
-            Self::Assemble => large_files_of_assembly(options.unitigs, options.gfa),
+            Self::Assemble | Self::AssembleAlong(_) => large_files_of_assembly(options.unitigs, options.gfa),
+            Self::Scaffold { .. } => vec![SIZES, SCAFFOLDS, AGP, DOUBTS],
             Self::Evaluate(_) => vec![ERRORS, SEQUENCES],
             Self::Count { .. } => vec![KMER_RECORDS, KMER_INDEX],
             Self::Matrix(_) => vec![MATRIX],

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use thresh_assembly::{Checkpoint, Context, Role};
 use thresh_exchange::{Interrupted, Post, Result, Sink, Team};
 use thresh_pool::{Pool, SpillCell};
-use thresh_reads::{Batch, InputError, Labels, for_each_fasta_batch, longest_window_bytes};
+use thresh_reads::{Batch, InputError, Labels, for_each_spelt_batch, longest_window_bytes};
 use thresh_shuffle::{self as shuffle, BucketLayout, Compact};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -81,11 +82,13 @@ impl From<InputError> for Stop {
 }
 
 /// Reads each file on one node, in batches of at most `batch_letters`, and saves those all over the team under `key`.
+/// Those of the first `spelt` assemblies have their [`Labels::spelling`].
 pub fn save(
     context: &Context,
     key: u64,
     files: &[FastaFile],
     batch_letters: usize,
+    spelt: usize,
 ) -> Result<Result<Checkpoint, Refusal>> {
     let team = context.team;
     let read = |post: &Post, file: usize, path: &PathBuf| {
@@ -96,7 +99,8 @@ pub fn save(
         };
         let before = version()?;
         let _window = team.pool().reserve(longest_window_bytes(path, &|| true) as usize)?;
-        let read = for_each_fasta_batch(path, batch_letters.clamp(1, MOST_LETTERS), |labels, batch| {
+        let is_spelt = files[file].assembly < spelt;
+        let read = for_each_spelt_batch(path, batch_letters.clamp(1, MOST_LETTERS), is_spelt, |labels, batch| {
             let ordinal = extent.batches;
             extent.batches += 1;
             extent.letters += batch.summary().bases - labels.repeated as u64;
@@ -133,7 +137,7 @@ pub fn save(
 }
 
 /// This node's range of the batches.
-pub(crate) struct Batches {
+pub struct Batches {
     /// The letters in each assembly.
     pub letters: Vec<u64>,
     /// It has a bucket for each batch, whose id is the number of the batch.
@@ -146,23 +150,26 @@ pub(crate) struct Batches {
 }
 
 impl Batches {
-    pub fn deal(team: &Team, saved: &Checkpoint, assemblies: usize) -> Result<Self> {
+    /// Deals out those of some of the saved assemblies, which are then numbered from 0. The whole team must call this.
+    pub fn deal(team: &Team, saved: &Checkpoint, assemblies: Range<usize>) -> Result<Self> {
         let extents: Vec<Extent> = postcard::from_bytes(&saved.summary).expect("`save` encoded it");
-        let (mut letters, mut firsts, mut count) = (vec![0; assemblies], Vec::new(), 0);
+        let (mut letters, mut firsts, mut count) = (vec![0; assemblies.len()], Vec::new(), 0);
         for extent in &extents {
-            letters[extent.assembly] += extent.letters;
-            firsts.push(count);
-            count += extent.batches;
+            firsts.push(assemblies.contains(&extent.assembly).then_some(count));
+            if assemblies.contains(&extent.assembly) {
+                letters[extent.assembly - assemblies.start] += extent.letters;
+                count += extent.batches;
+            }
         }
         let layout = BucketLayout::with_buckets(team, count.div_ceil(team.size()));
         let send = |post: &Post, part| {
             let part = (saved.read)(part)?;
             let Head { file, ordinal, .. } = postcard::from_bytes(&part).expect("`save` encoded it");
-            let number = firsts[file] + ordinal;
+            let Some(number) = firsts[file].map(|first| first + ordinal) else { return Ok(()) };
             post.send(number / layout.buckets_per_node, number as u64, &part)
         };
         let (_, parts) = exchange(team, |post| team.map(saved.share.clone(), |part| send(post, part)))?;
-        let second_assembly = extents.iter().filter(|it| it.assembly == 0).map(|it| it.batches).sum();
+        let second_assembly = extents.iter().filter(|it| it.assembly == assemblies.start).map(|it| it.batches).sum();
         Ok(Self { letters, layout, first: team.rank() * layout.buckets_per_node, second_assembly, parts })
     }
 
@@ -176,6 +183,7 @@ impl Batches {
         usize::from(number >= self.second_assembly)
     }
 
+    /// Reads one of this node's batches.
     pub fn get(&self, index: usize) -> Result<(Labels, Batch)> {
         let part = self.parts[index].read()?;
         let (Head { labels, .. }, batch) = postcard::take_from_bytes(&part).expect("`save` encoded it");

@@ -24,8 +24,7 @@ use thresh_dna::with_width;
 use thresh_exchange::Result;
 use thresh_rules::evaluation::{Comparison, choose_k};
 
-use crate::batches::Batches;
-pub use crate::batches::{FastaFile, Refusal, save};
+pub use crate::batches::{Batches, FastaFile, Refusal, save};
 pub use crate::places::Places;
 
 const COMPARE: Phase = Phase::named("compare");
@@ -41,7 +40,7 @@ pub fn evaluate(
     names: &[String],
 ) -> Result<Result<(Comparison, Places), Refusal>> {
     let (team, options) = (context.team, context.options);
-    let batches = Batches::deal(team, saved, names.len())?;
+    let batches = Batches::deal(team, saved, 0..names.len())?;
     if let Some((assembly, flaw)) = batches.find_flaw(team)? {
         return Ok(Err(format!("{} {flaw}", names[assembly])));
     }

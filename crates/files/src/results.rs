@@ -14,6 +14,10 @@ pub const TABLE: &str = "contigs.tsv";
 pub const SCAFFOLDS: &str = "scaffolds.fa";
 /// The contigs and the gaps of each scaffold.
 pub const AGP: &str = "scaffolds.agp";
+/// The places in the scaffolds that Hi-C or a relative leaves in doubt.
+pub const DOUBTS: &str = "doubts.tsv";
+/// The length of each scaffold. Only `thresh scaffold` writes it, as its last file.
+pub const SIZES: &str = "scaffolds.sizes";
 /// The graph.
 pub const GRAPH: &str = "graph.gfa";
 /// The k-mer spectrum.
@@ -54,20 +58,20 @@ pub fn large_files_of_assembly(unitigs: bool, graph: bool) -> Vec<&'static str> 
 
 /// What messages call the result that has files or parts with these names.
 pub fn kind_of(names: &[impl AsRef<str>]) -> &'static str {
-    let kinds = [(ERRORS, "evaluation"), (KMER_RECORDS, "table"), (MATRIX, "matrix")];
+    let kinds = [(ERRORS, "evaluation"), (KMER_RECORDS, "table"), (MATRIX, "matrix"), (SIZES, "scaffolding")];
     let found = kinds.into_iter().find(|(last, _)| names.iter().any(|name| name.as_ref().ends_with(last)));
     found.map_or("assembly", |(_, kind)| kind)
 }
 
 /// Whether a result gets this name only when all of its other files are in place.
 pub(crate) fn is_last(name: &str) -> bool {
-    [CONTIGS, ERRORS, KMER_RECORDS, MATRIX, MANIFEST].contains(&name)
+    [CONTIGS, ERRORS, KMER_RECORDS, MATRIX, SIZES, MANIFEST].contains(&name)
 }
 
 /// Whether a result has the same bytes in every attempt. The reports and the manifest do not.
 pub(crate) fn is_repeatable(name: &str) -> bool {
     [CONTIGS, ALTERNATES, TABLE, SCAFFOLDS, AGP, GRAPH, SPECTRUM, SEQUENCES, ERRORS, COPIES].contains(&name)
-        || [KMER_RECORDS, KMER_INDEX, MATRIX, SAMPLE_NAMES].contains(&name)
+        || [KMER_RECORDS, KMER_INDEX, MATRIX, SAMPLE_NAMES, DOUBTS, SIZES].contains(&name)
 }
 
 /// The id of the assembly that a file of this name is a part of.

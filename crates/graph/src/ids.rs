@@ -64,7 +64,7 @@ impl Ranges {
 
 impl IdRanges {
     /// Numbers the items of all buckets of the team in order, given how many there are in each.
-    pub(crate) fn new(team: &Team, layout: BucketLayout, counts: impl IntoIterator<Item = u64>) -> Self {
+    pub fn new(team: &Team, layout: BucketLayout, counts: impl IntoIterator<Item = u64>) -> Self {
         let mut starts = vec![0];
         for count in counts {
             starts.push(starts[starts.len() - 1] + count);
@@ -120,6 +120,11 @@ impl IdRanges {
     #[inline]
     pub fn local(&self) -> Range<u64> {
         self.of_node(self.rank)
+    }
+
+    /// The ids in any bucket of the team.
+    pub fn of_bucket(&self, bucket: BucketId) -> Range<u64> {
+        self.buckets.get(bucket as usize)
     }
 
     /// The number of buckets on this node.

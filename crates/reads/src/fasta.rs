@@ -12,6 +12,7 @@ use crate::builder::BatchBuilder;
 use crate::compression::Decompressed;
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Parser};
+use crate::spelling::Spelling;
 use crate::window::{WINDOW_BYTES, Window};
 
 /// A batch repeats at most this many letters. Every k-mer is then whole in some batch.
@@ -28,6 +29,8 @@ pub struct Labels {
     pub repeated: usize,
     /// Whether the sequence of the last piece goes on in the next batch.
     pub is_cut: bool,
+    /// How the letters of all pieces are spelt, if that was asked for.
+    pub spelling: Spelling,
 }
 
 /// The lengths of the first sequences of a FASTA file, within about so many letters. Any other file gives none.
@@ -81,6 +84,16 @@ pub fn fullest_batch(path: &Path, batch_size: u64, budget: &mut u64, on_progress
 pub fn for_each_fasta_batch<E: From<InputError>>(
     path: &Path,
     batch_letters: usize,
+    deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
+) -> Result<(), E> {
+    for_each_spelt_batch(path, batch_letters, false, deliver)
+}
+
+/// The same, and notes the [`Labels::spelling`] if that `is_spelt`.
+pub fn for_each_spelt_batch<E: From<InputError>>(
+    path: &Path,
+    batch_letters: usize,
+    is_spelt: bool,
     mut deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
 ) -> Result<(), E> {
     let in_file = |cause: Cause| cause.in_file(&path.display().to_string());
@@ -89,6 +102,10 @@ pub fn for_each_fasta_batch<E: From<InputError>>(
     let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer)).map_err(in_file)?;
     let (mut labels, mut builder, mut letters) = (Labels::default(), BatchBuilder::default(), Vec::new());
     let mut room = batch_letters;
+    let push = |builder: &mut BatchBuilder, labels: &mut Labels, letters: &[u8]| {
+        labels.spelling.add(builder.bases() as u32, if is_spelt { letters } else { &[] });
+        builder.push(letters);
+    };
     while !parser.is_at_end().map_err(in_file)? {
         if parser.format() != Format::Fasta {
             return Err(in_file(Cause::NotFasta).into());
@@ -101,7 +118,7 @@ pub fn for_each_fasta_batch<E: From<InputError>>(
         while parser.fasta_letters(&mut letters).map_err(in_file)? {
             while letters.len() > repeated + room {
                 let end = repeated + room;
-                builder.push(&letters[..end]);
+                push(&mut builder, &mut labels, &letters[..end]);
                 labels.names.push(name.clone());
                 deliver(Labels { is_cut: true, ..labels }, builder.finish(false))?;
                 repeated = end.min(OVERLAP);
@@ -110,7 +127,7 @@ pub fn for_each_fasta_batch<E: From<InputError>>(
                 (labels, room) = (Labels { start, repeated, ..Labels::default() }, batch_letters);
             }
         }
-        builder.push(&letters);
+        push(&mut builder, &mut labels, &letters);
         room = room.saturating_sub(letters.len() - repeated + name.len() + size_of::<String>());
         labels.names.push(name);
         if room == 0 || parser.is_at_end().map_err(in_file)? {

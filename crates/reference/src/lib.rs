@@ -10,6 +10,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+pub mod chromosomes;
 mod contigs;
 mod counts;
 mod evaluation;
@@ -53,6 +54,11 @@ pub fn series(reads: &Reads, options: &Options) -> Series {
 
 /// Assembles reads. Every k of `options` must be one of [`thresh_dna::all_ks`].
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
+    let assembly = assemble_contigs(reads, options);
+    Assembly { chromosomes: chromosomes::of_contigs(&assembly.contigs, &reads.evidence, options), ..assembly }
+}
+
+fn assemble_contigs(reads: &Reads, options: &Options) -> Assembly {
     let Summary { pairs, bases, .. } = reads.summary;
     if reads.long.is_empty() && thresh_rules::hifi::applies(options, pairs, bases, reads.summary.long_stretches()) {
         let refused = |reason| Assembly { too_noisy: Some(reason), ..Assembly::default() };
@@ -103,6 +109,7 @@ fn assemble_trimmed(reads: &Reads, given: &Summary, options: &Options, facts: &R
         alternates: (!options.unitigs).then(|| sequences.alternates_fasta(options)),
         table: (!options.unitigs).then(|| sequences.table(scale, options)),
         scaffolds: sequences.scaffold_texts(options),
+        chromosomes: None,
         gfa: options.gfa.then(|| gfa(&graph, &sequences.contigs, options)),
         spectrum,
         reads: given.reads,

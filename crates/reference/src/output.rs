@@ -12,6 +12,8 @@ use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
 use thresh_rules::{NoContigs, Options, RoundSpec};
 
+use crate::chromosomes::Chromosomes;
+
 /// What every correct run on the same reads and options produces.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Assembly {
@@ -23,6 +25,8 @@ pub struct Assembly {
     pub table: Option<Vec<u8>>,
     /// The bytes of `scaffolds.fa` and of `scaffolds.agp`, if pairs were used.
     pub scaffolds: Option<[Vec<u8>; 2]>,
+    /// What Hi-C or a relative has made of the contigs. Any texts of that take the place of those scaffolds.
+    pub chromosomes: Option<Chromosomes>,
     /// The bytes of `graph.gfa`, if it was asked for.
     pub gfa: Option<Vec<u8>>,
     /// The spectrum of the first round.
@@ -74,12 +78,15 @@ impl Assembly {
 
     /// The name of each large file, with its bytes if it is written. The contigs come last.
     pub fn texts(&self) -> Vec<(&'static str, Option<&[u8]>)> {
+        let ordered = self.chromosomes.as_ref().and_then(|it| it.texts.as_ref());
+        let scaffolds = ordered.map(|it| &it[..]).or(self.scaffolds.as_ref().map(|it| &it[..]));
         vec![
             (out::GRAPH, self.gfa.as_deref()),
             (out::ALTERNATES, self.alternates.as_deref()),
             (out::TABLE, self.table.as_deref()),
-            (out::SCAFFOLDS, self.scaffolds.as_ref().map(|[fasta, _]| &fasta[..])),
-            (out::AGP, self.scaffolds.as_ref().map(|[_, agp]| &agp[..])),
+            (out::SCAFFOLDS, scaffolds.map(|it| &it[0][..])),
+            (out::AGP, scaffolds.map(|it| &it[1][..])),
+            (out::DOUBTS, ordered.map(|it| &it[2][..])),
             (out::CONTIGS, Some(&self.contigs)),
         ]
     }

@@ -14,6 +14,8 @@ use thresh_rules::library::{GivenAs, ReadLengths, end_lengths};
 use thresh_rules::long_reads::LongReads;
 use thresh_rules::long_reads::placing::LONGEST_READ;
 
+use crate::chromosomes::Given;
+
 /// The size of a batch. It is one thread's task, and the thread holds all of its k-mers at once.
 const BATCH_BASES: usize = 1 << 20;
 
@@ -27,6 +29,8 @@ pub struct Reads {
     pub(crate) long: Vec<Vec<u8>>,
     /// Whether all were given as long reads. Only their k-mers are counted then.
     are_all_long: bool,
+    /// What orders the contigs into chromosomes.
+    pub evidence: Given,
 }
 
 impl Reads {
@@ -81,27 +85,36 @@ impl Reads {
     /// Takes the batches of each lane. `given_as` is asked about each lane by its number.
     pub fn from_lanes(batches: Vec<Vec<Batch>>, given_as: impl Fn(usize) -> GivenAs) -> Self {
         let (mut ordinary, mut libraries, mut long) = (Vec::new(), Vec::new(), Vec::new());
+        let mut evidence = Given::default();
         for (lane, batches) in batches.into_iter().enumerate() {
             match given_as(lane) {
                 GivenAs::Ordinary => ordinary.extend(batches),
                 GivenAs::MatePairs => libraries.push(Self::from_batches(batches)),
                 GivenAs::LongReads => long.extend(batches),
+                GivenAs::HiC => evidence.libraries.push(batches),
             }
         }
         let mut reads = Self::from_batches(ordinary);
         libraries.into_iter().for_each(|library| reads.add_mate_pairs(library));
         if reads.summary.reads == 0 && !long.is_empty() {
-            return Self { are_all_long: true, ..Self::from_batches(long) };
+            return Self { are_all_long: true, evidence, ..Self::from_batches(long) };
         }
         reads.add_long_reads(long.iter().flat_map(Batch::reads));
-        reads
+        Self { evidence, ..reads }
     }
 
     /// Takes reads that are already packed. Batches of pairs and of single reads may be mixed.
     pub fn from_batches(batches: Vec<Batch>) -> Self {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.merge(&batch.summary()));
-        Self { batches, mate_libraries: Vec::new(), summary, long: Vec::new(), are_all_long: false }
+        Self {
+            batches,
+            mate_libraries: Vec::new(),
+            summary,
+            long: Vec::new(),
+            are_all_long: false,
+            evidence: Given::default(),
+        }
     }
 
     /// The same reads as a job with these options takes them. BAM and CRAM give pairs whatever the options say.

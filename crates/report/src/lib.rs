@@ -9,6 +9,7 @@ mod assembly_cards;
 mod assembly_plots;
 mod assess;
 mod chart;
+mod chromosomes;
 mod estimate;
 mod evaluation;
 mod hifi;
@@ -31,6 +32,7 @@ mod trimming;
 
 use std::path::Path;
 
+pub use chromosomes::{Chromosomes, HiCLibrary, Relative, Scaffolding};
 pub use estimate::Estimate;
 pub use evaluation::{Discrepancies, EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
 pub use hifi::HifiUse;

@@ -2,7 +2,7 @@
 
 use crate::html::element;
 use crate::text::{self, percent, plural};
-use crate::{Job, Measurements, Run, assembly_cards, job_cards};
+use crate::{Chromosomes, Job, Measurements, Run, assembly_cards, job_cards};
 
 /// Returns the whole HTML document of an assembly.
 pub fn page(sample: &str, run: &Run, measurements: &Measurements) -> String {
@@ -15,7 +15,9 @@ pub fn page(sample: &str, run: &Run, measurements: &Measurements) -> String {
         &summary(run),
         &key_figures(run),
         &verdict(run),
-        &(sections_of(&sections) + &folded(&run.job, job_cards::details(run))),
+        &(run.chromosomes.as_ref().map(Chromosomes::section).unwrap_or_default()
+            + &sections_of(&sections)
+            + &folded(&run.job, job_cards::details(run))),
     )
 }
 
@@ -118,6 +120,7 @@ fn verdict(run: &Run) -> String {
         .chain(run.hifi.map(|it| it.describe_ends()))
         .chain(run.describe_alternates())
         .chain(run.describe_scaffolds());
+    let lines = lines.chain(run.chromosomes.iter().flat_map(Chromosomes::describe));
     let size = |share| format!(" The contigs add up to {} of the estimated genome.", percent(share));
     verdict_box(&run.warnings, &run.share_of_genome().map(size).unwrap_or_default(), lines)
 }

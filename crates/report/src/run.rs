@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
 use thresh_rules::warning::Code;
 
-use crate::{Estimate, HifiUse, Job, Library, LongReadUse, MatePairs, Trimming};
+use crate::{Chromosomes, Estimate, HifiUse, Job, Library, LongReadUse, MatePairs, Trimming};
 
 /// The options and results of a finished assembly. The k-mer totals are those of the first round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub struct Run {
     pub scaffolds: Option<u64>,
     /// Their N50, with the gaps.
     pub scaffold_n50: Option<u64>,
+    /// What Hi-C or a relative has done, if the job has either.
+    pub chromosomes: Option<Chromosomes>,
     /// The genome's size and heterozygosity, the coverage and the error rate, if the coverage is high enough to tell.
     #[serde(flatten, serialize_with = "Estimate::serialize")]
     pub estimate: Option<Estimate>,

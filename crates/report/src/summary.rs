@@ -3,7 +3,7 @@
 use thresh_rules::Haplotypes;
 
 use crate::text::{self, exact, plural, rounded, size_option};
-use crate::{Estimate, Job, Pairing, Run, libraries};
+use crate::{Chromosomes, Estimate, Job, Pairing, Run, libraries};
 
 /// A lower estimate may be noise.
 const LEAST_HETEROZYGOSITY: f64 = 0.001;
@@ -22,10 +22,10 @@ impl Run {
             self.hifi.map(|it| it.describe_ends()),
             self.describe_scaffolds(),
             self.describe_alternates(),
-            Some(self.job.describe_resources()),
         ];
         let reads = std::iter::once(self.describe_reads()).chain(libraries::lines(&self.libraries));
-        reads.chain(lines.into_iter().flatten()).collect()
+        let chromosomes = self.chromosomes.iter().flat_map(Chromosomes::describe);
+        reads.chain(lines.into_iter().flatten()).chain(chromosomes).chain([self.job.describe_resources()]).collect()
     }
 
     fn describe_reads(&self) -> String {
@@ -93,7 +93,8 @@ impl Run {
     /// Says what ordering the contigs has gained, if pairs were used.
     pub(crate) fn describe_scaffolds(&self) -> Option<String> {
         let (scaffolds, n50) = self.scaffolds.zip(self.scaffold_n50)?;
-        let joins = plural((self.contigs - scaffolds) as usize, "join");
+        let cuts = self.chromosomes.as_ref().map_or(0, |it| it.totals.cuts);
+        let joins = plural((self.contigs + cuts - scaffolds) as usize, "join");
         Some(format!("scaffolds: {}, with {joins}, N50 {} bp", exact(scaffolds), exact(n50)))
     }
 

@@ -56,6 +56,7 @@ fn empty_run() -> Run {
         alternate_bases: 0,
         scaffolds: None,
         scaffold_n50: None,
+        chromosomes: None,
         n50: 0,
         longest_contig: 0,
         estimate: None,

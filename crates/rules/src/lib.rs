@@ -89,6 +89,7 @@
 pub mod agp;
 pub mod alternates;
 mod check;
+pub mod chromosomes;
 pub mod circles;
 mod clean;
 mod contaminant;

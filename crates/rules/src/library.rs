@@ -26,6 +26,8 @@ pub enum GivenAs {
     MatePairs,
     /// [Long reads](crate::long_reads), which are not counted, and join the contigs.
     LongReads,
+    /// Pairs of Hi-C, which are not counted, and order the contigs into [chromosomes](crate::chromosomes).
+    HiC,
 }
 
 impl GivenAs {
@@ -41,6 +43,7 @@ impl fmt::Display for GivenAs {
             Self::Ordinary => "reads",
             Self::MatePairs => "mate pairs",
             Self::LongReads => "long reads",
+            Self::HiC => "Hi-C",
         })
     }
 }

@@ -36,6 +36,13 @@ pub enum Code {
     DistantMates,
     /// Long reads made no join.
     UnusedLongReads,
+    /// A library that was given as Hi-C could not be used.
+    #[serde(rename = "unused-hic")]
+    UnusedHiC,
+    /// Hi-C has given too few contacts.
+    FewContacts,
+    /// The relative is too distant to be used.
+    DistantRelative,
     /// The contigs add up to much less than the genome.
     SmallAssembly,
     /// The contigs add up to much more than the genome.

@@ -4,7 +4,7 @@
 //! a lost host whose file another has too. So a node whose copy has missed the comparison reads it through before it exits.
 
 use anyhow::{Result, anyhow, bail};
-use thresh_cluster::{AssemblyVersion, Node, Outcome, ReadLane, SavedJob, Success, Task};
+use thresh_cluster::{AssemblyVersion, Node, Outcome, ReadLane, SavedJob, Success};
 use thresh_reads::Stamp;
 
 use crate::args::Job;
@@ -62,7 +62,7 @@ impl End {
             let (name, threads) = (lane.paths.to_string(), self.threads);
             ensure_used(&name, success, job, move |advance| Ok(lane.is_unchanged(threads, advance)?))?;
         }
-        let assemblies = job.task.evaluated().iter().cloned().zip(success.assemblies.clone());
+        let assemblies = job.task.genomes().iter().cloned().zip(success.assemblies.clone());
         for (path, evaluated) in assemblies.filter(|_| !self.has_compared_assemblies) {
             ensure_used(&path.display().to_string(), success, job, move |advance| {
                 let Some((own, _)) = AssemblyVersion::find(&path, Stamp::of)? else { return Ok(true) };
@@ -77,7 +77,7 @@ impl End {
 pub fn into_result(job: &Job, outcome: Outcome) -> Result<()> {
     match outcome {
         Outcome::Published(Success { place, .. }) => {
-            let product = if job.task == Task::Assemble { "its contigs are in" } else { "its last file is" };
+            let product = if job.task.assembles() { "its contigs are in" } else { "its last file is" };
             tracing::info!("the job has succeeded, and {product} {place}");
             Ok(())
         }

@@ -264,12 +264,12 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
     warnings.into_iter().map(|it| Code::UnpairedReads.saying(it)).collect()
 }
 
-/// Refuses an assembly to evaluate that is plainly unusable, before any reads are read. Under `--peers` it may be on
+/// Refuses an assembly or a relative that is plainly unusable, before any reads are read. Under `--peers` it may be on
 /// another host.
 pub fn check_assemblies(job: &Job) -> Result<()> {
-    let reads = if job.task.evaluated().is_empty() { Vec::new() } else { job.assembly.paths()? };
+    let reads = if job.task.genomes().is_empty() { Vec::new() } else { job.assembly.paths()? };
     let reads = BTreeSet::from_iter(reads.iter().map(|path| identity(path)));
-    for path in job.task.evaluated() {
+    for path in job.task.genomes() {
         let _look = Look::at_input(path);
         if is_gone(path) && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
             continue;
@@ -284,7 +284,7 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
             path.display()
         );
     }
-    let files: Vec<_> = job.task.evaluated().iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
+    let files: Vec<_> = job.task.genomes().iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
     ensure!(files.len() < 2 || files[0] != files[1], "{} is given twice; name it once", files[0].display());
     crate::stray_assembly::ensure_none(job)
 }

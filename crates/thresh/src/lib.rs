@@ -95,6 +95,15 @@ Mates count as single reads. It runs under srun and with --peers as `assemble` d
 the same --assembly, and one that can read it is enough. An assembly that was left in --parts is \
 named as if it were one file, as in out/contigs.fa.";
 
+const WAYS_TO_SCAFFOLD: &str = "\
+Examples:
+  By the sample's own Hi-C:
+    thresh scaffold --assembly contigs.fa --hic hic_R1.fq.gz,hic_R2.fq.gz -o chromosomes
+  Along the genome of a relative:
+    thresh scaffold --assembly contigs.fa --relative reference.fa.gz -o chromosomes
+
+It runs under srun and with --peers as `assemble` does, which takes --hic and --relative too.";
+
 const WAYS_TO_COUNT: &str = "\
 Examples:
   One sample:
@@ -134,6 +143,9 @@ enum Command {
     /// Judge any assembly against the reads: its QV, its completeness, and where its errors are
     #[command(after_help = WAYS_TO_EVALUATE, mut_arg("serve", |serve| serve.hide(true)))]
     Evaluate(args::Evaluate),
+    /// Order the contigs of any assembly into chromosomes, by Hi-C or along the genome of a relative
+    #[command(after_help = WAYS_TO_SCAFFOLD, mut_args(args::Scaffold::hide_if_for_streams))]
+    Scaffold(args::Scaffold),
     /// Count the k-mers of reads exactly, and save them as a table that KMC's tools read
     #[command(after_help = WAYS_TO_COUNT, mut_arg("serve", |serve| serve.hide(true)))]
     Count(args::Count),
@@ -228,7 +240,12 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
     let is_job = matches!(
         command,
-        Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_) | Command::Count(_) | Command::Matrix(_)
+        Command::Assemble(_)
+            | Command::Node(_)
+            | Command::Evaluate(_)
+            | Command::Scaffold(_)
+            | Command::Count(_)
+            | Command::Matrix(_)
     );
     if is_job || matches!(command, Command::Reference(_)) {
         tracing::info!("thresh {}", thresh_version::VERSION);
@@ -238,7 +255,8 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         memory::resume_huge_pages();
     }
     match command {
-        Command::Assemble(job) | Command::Node(job) => run_job(job, log, hook),
+        Command::Assemble(job) | Command::Node(job) => run_job(job.of_assembly()?, log, hook),
+        Command::Scaffold(args) => run_job(args.into_job()?, log, hook),
         Command::Evaluate(args) => run_job(args.into_job()?, log, hook),
         Command::Count(args) => run_job(args.into_job()?, log, hook),
         Command::Matrix(args) => run_job(args.into_job()?, log, hook),
@@ -302,9 +320,15 @@ fn reference(args: &args::Reference) -> Result<()> {
     if !args.allow_overlaps {
         thresh_cluster::refuse_copies(&lanes, &batches).map_err(anyhow::Error::msg)?;
     }
-    let reads = thresh_reference::Reads::from_lanes(batches, |lane| args.assembly.given_as(lane, &lanes[lane]))
+    let mut reads = thresh_reference::Reads::from_lanes(batches, |lane| args.assembly.given_as(lane, &lanes[lane]))
         .checked(&options)?;
+    let args::Evidence { hic, relative } = &args.assembly.evidence;
+    reads.evidence.relative = relative.as_deref().map(thresh_reference::records).transpose()?;
     let assembly = thresh_reference::assemble(&reads, &options);
+    let hic = Vec::from_iter(hic.iter().map(|[first, second]| format!("{},{}", first.display(), second.display())));
+    let relative = relative.iter().map(|path| path.display().to_string()).collect::<String>();
+    let warnings = assembly.chromosomes.iter().flat_map(|it| it.figures.warnings(&hic, &relative));
+    warnings.for_each(|warning| tracing::warn!("{}", warning.sentence));
     assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));
     assembly.distant.inspect(|pairs| tracing::warn!("{pairs}"));
     for (library, measured) in lanes.iter().zip(&assembly.mate_libraries) {

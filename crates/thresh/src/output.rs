@@ -8,11 +8,11 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use thresh_cluster::{AssemblyVersion, BEFORE_READER, Provenance, ReadLane, Task, digest_of_names};
 use thresh_files::Drafts;
-use thresh_files::out::{self, CONTIGS, COPIES, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM, STEPS};
+use thresh_files::out::{self, CONTIGS, COPIES, DOUBTS, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM, STEPS};
 use thresh_reads::{ReadFiles, Stamp, is_pipe};
 use thresh_version::VERSION;
 
-use crate::args::{Assembly, Cluster, Job};
+use crate::args::{Assembly, Cluster, Evidence, Job};
 use crate::lock::TIME_TO_DIE;
 use crate::slurm_step::Step;
 use crate::{inputs, machine};
@@ -41,25 +41,36 @@ pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>>
     let may_be_own = |id| if out::is_serving(&job.assembly.out, id) { job.cluster.serve } else { own == Some(id) };
     let optional = job.cluster.parts.then_some(MANIFEST).into_iter().chain(job.cluster.steps.then_some(STEPS));
     let (small_files, inputs) = match &job.task {
-        Task::Assemble => {
+        Task::Assemble | Task::AssembleAlong(_) => {
+            ensure_replaceable_by_peers(job, own)?;
             return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(optional), may_be_own);
         }
         Task::Evaluate(spec) => {
             ([[COPIES, SPECTRUM], thresh_report::EVALUATION_FILES].concat(), spec.assemblies.clone())
         }
+        Task::Scaffold { genomes, .. } => (thresh_report::EVALUATION_FILES.to_vec(), genomes.assemblies.clone()),
         Task::Count { .. } => (vec![SPECTRUM, RUN], Vec::new()),
         Task::Matrix(panel) => (vec![SAMPLE_NAMES, RUN], panel.files()),
     };
-    let (folder, place, files) = (&job.assembly.out, job.assembly.out.display(), job.task.large_files(&job.options()?));
+    let (folder, files) = (&job.assembly.out, job.task.large_files(&job.options()?));
     let has_contigs = out::replaceable(folder)?.iter().any(|path| path.to_string_lossy().ends_with(CONTIGS));
     ensure_same_kind(folder, &if has_contigs { vec![CONTIGS.to_owned()] } else { out::held_names(folder) }, &files)?;
+    ensure_replaceable_by_peers(job, own)?;
+    check(&job.assembly, files.into_iter().chain(small_files).chain(optional), &inputs, may_be_own)
+}
+
+/// The commands of `--peers` cannot tell a result of their FASTA files from one of earlier files at the same paths.
+fn ensure_replaceable_by_peers(job: &Job, own: Option<u64>) -> Result<()> {
+    let folder = &job.assembly.out;
     ensure!(
-        job.task.evaluated().is_empty()
+        job.task.genomes().is_empty()
             || job.cluster.peers.is_none()
             || out::held(folder)?.is_none_or(|id| own == Some(id)),
-        "{place} holds a finished evaluation, which is not replaced under --peers; choose another OUT"
+        "{} holds a finished {}, which is not replaced under --peers; choose another OUT",
+        folder.display(),
+        out::kind_of(&out::held_names(folder)),
     );
-    check(&job.assembly, files.into_iter().chain(small_files).chain(optional), &inputs, may_be_own)
+    Ok(())
 }
 
 /// Notes that the name or the id of this command no longer vouches for the result in OUT, if that `is_meant`. The command may
@@ -108,7 +119,9 @@ fn check_for_assembly(
     let (folder, options) = (&assembly.out, assembly.options()?);
     ensure_same_kind(folder, &out::held_names(folder), &[CONTIGS])?;
     let files = out::large_files_of_assembly(options.unitigs, options.gfa).into_iter().chain([SPECTRUM]);
-    let forfeited = check(assembly, files.chain(other_files), &[], may_be_own)?;
+    let Evidence { hic, relative } = &assembly.evidence;
+    let files = files.chain((!hic.is_empty() || relative.is_some()).then_some(DOUBTS));
+    let forfeited = check(assembly, files.chain(other_files), relative.as_slice(), may_be_own)?;
     if !options.gfa && out::is_foreign(folder, GRAPH)? {
         tracing::warn!("{} stays as it is, and is not the graph of this assembly", folder.join(GRAPH).display());
     }
@@ -186,7 +199,7 @@ pub fn request(job: &Job) -> Result<Value> {
     if let Some(number) = crate::allocation::variable::<String>("SLURM_JOB_ID") {
         request["slurm_job"] = json!(number);
     }
-    if !job.task.evaluated().is_empty() {
+    if !job.task.genomes().is_empty() {
         request["began"] = json!(SystemTime::now());
     }
     Ok(request)
@@ -196,13 +209,13 @@ fn common_terms(job: &Job) -> Result<Value> {
     let mut terms = json!({
         "version": VERSION,
         "options": job.options()?,
-        "evaluated": job.task.evaluated(),
+        "evaluated": job.task.genomes(),
         "parts": job.cluster.parts,
         "job_name": job.cluster.job_name,
         "run_id": job.cluster.run_id,
     });
     match &job.task {
-        Task::Assemble | Task::Evaluate(_) => {}
+        Task::Assemble | Task::Evaluate(_) | Task::AssembleAlong(_) | Task::Scaffold { .. } => {}
         Task::Count { max_count } => terms["max_count"] = json!(max_count),
         Task::Matrix(panel) => {
             (terms["samples"], terms["min_samples"]) = (json!(panel.lines()), json!(panel.min_samples))
@@ -311,7 +324,7 @@ fn compare_assemblies(
     job: &Job,
 ) -> Result<Option<String>> {
     let mut unsure = None;
-    for (path, versions) in job.task.evaluated().iter().zip(versions) {
+    for (path, versions) in job.task.genomes().iter().zip(versions) {
         let name = path.display();
         let unreadable = || format!("cannot read {name}; check the path");
         let found = AssemblyVersion::find(path, Stamp::of).with_context(unreadable)?;
@@ -320,7 +333,8 @@ fn compare_assemblies(
             let is_same = version.is_among(versions, path, || ()).with_context(unreadable)?
                 && (matches!(version, AssemblyVersion::File(_))
                     || thresh_files::parts::are_sound(path, evaluated).with_context(unreadable)?);
-            ensure!(is_same, "{name} has been changed, touched or replaced since it was evaluated; evaluate it again");
+            let advice = if job.task.evaluated().is_empty() { "read; run the job" } else { "evaluated; evaluate it" };
+            ensure!(is_same, "{name} has been changed, touched or replaced since it was {advice} again");
         }
         if found.is_none_or(|(_, files)| files.contains(&None)) {
             unsure = Some(name.to_string());

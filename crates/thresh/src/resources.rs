@@ -6,6 +6,8 @@
 use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Workload, mebibytes};
 use thresh_reads::{Input, is_regular_file};
+use thresh_rules::chromosomes::regions::Bounds;
+use thresh_rules::library::GivenAs;
 
 use crate::args::Job;
 use crate::inputs::likely_letters;
@@ -99,7 +101,9 @@ impl Resources {
     /// threads do not divide evenly, the number is rounded up, and [`Resources::threads_of_nodes`] has the exact ones.
     pub fn assign(&self, config: &mut Config, send_buffer: Option<u64>, pipes: &PipeMemory) -> Result<()> {
         let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
-        let assemblies = || config.spec.task.evaluated().iter();
+        let hic = config.inputs.iter().filter(|input| input.pairing.given_as == GivenAs::HiC);
+        let for_hic = Bounds::USUAL.most_bytes(hic.map(|input| input.likely_bases()).sum());
+        let assemblies = || config.spec.task.genomes().iter();
         let letters = assemblies().map(|it| likely_letters(it)).sum();
         let windows = assemblies().map(|it| longest_window_bytes(it, None)).sum();
         let share = self.memory.saturating_sub(pipes.bytes()) / self.nodes as u64;
@@ -111,7 +115,7 @@ impl Resources {
                 send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
             are_windows_counted = are_windows_counted || count_later_windows(config);
             let workload = config.workload(bases);
-            let minimum = workload.minimum_to_evaluate(letters).max(workload.minimum_with_windows(windows));
+            let minimum = (workload.minimum_to_evaluate(letters) + for_hic).max(workload.minimum_with_windows(windows));
             let batch_bases = *batch_bases.get_or_insert_with(|| bases_with_longest_record(config));
             // Each thread needs room for a chromosome, and a slower job is better than none.
             let may_drop_threads = !self.are_threads_given || config.memory >= minimum;

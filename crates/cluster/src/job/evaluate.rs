@@ -46,7 +46,7 @@ impl Evaluator<'_> {
         tables: &Tables,
         keys: &mut SavedAssemblies,
     ) -> Result<()> {
-        let (saved, assemblies) = self.find_or_save(stages, keys)?;
+        let (saved, assemblies) = self.find_or_save(stages, keys, 0)?;
         let names: Vec<_> = self.spec.assemblies.iter().map(|path| path.display().to_string()).collect();
         let (comparison, places) = thresh_evaluate::evaluate(stages, tables, &saved, &names)?
             .map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))?;
@@ -54,7 +54,13 @@ impl Evaluator<'_> {
         publisher.publish_evaluation((reads, &provenance), &names, &comparison, &places)
     }
 
-    fn find_or_save(&self, stages: &Context, remembered: &mut SavedAssemblies) -> Result<(Checkpoint, Versions)> {
+    /// The first `spelt` assemblies keep their case, and their letters other than ACGT.
+    pub fn find_or_save(
+        &self,
+        stages: &Context,
+        remembered: &mut SavedAssemblies,
+        spelt: usize,
+    ) -> Result<(Checkpoint, Versions)> {
         let own = (remembered.clone(), self.member.unique_id);
         let (earlier, fresh) = self.member.team.all_reduce(own, |a, b| (a.0.into_iter().chain(b.0).collect(), a.1))?;
         *remembered = earlier;
@@ -74,7 +80,7 @@ impl Evaluator<'_> {
         self.reporter.set_state(State::Working);
         self.check_parts(&files)?;
         remembered.insert(fresh, versions.clone());
-        let saved = thresh_evaluate::save(stages, fresh, &files, self.spec.batch_letters)?;
+        let saved = thresh_evaluate::save(stages, fresh, &files, self.spec.batch_letters, spelt)?;
         Ok((saved.map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))?, versions))
     }
 

@@ -8,6 +8,7 @@
 //! Only this file sees the whole [`EpochContext`], from which each step is given the parts that it needs.
 
 mod checkpoints;
+mod chromosomes;
 pub mod context;
 mod epoch;
 mod evaluate;
@@ -92,13 +93,19 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
     thresh_assembly::share_by_capacity(&untrimmed);
     let pooled = &mut cache.pooled;
+    let (stamper, has_compared) = (node.stamper, &node.has_compared_assemblies);
+    let reader = |spec| Evaluator { member, reporter, spec, stamper, has_compared };
     match &spec.task {
-        Task::Assemble => {}
+        Task::Assemble | Task::AssembleAlong(_) => {}
         Task::Evaluate(spec) => {
-            let (stamper, has_compared) = (node.stamper, &node.has_compared_assemblies);
-            let evaluator = Evaluator { member, reporter, spec, stamper, has_compared };
             return finish(&publisher, || {
-                evaluator.run(&publisher, &reads, &untrimmed, &pooled.tables, &mut cache.assemblies)
+                reader(spec).run(&publisher, &reads, &untrimmed, &pooled.tables, &mut cache.assemblies)
+            });
+        }
+        Task::Scaffold { genomes, .. } => {
+            let split = SplitReads::new(&untrimmed)?;
+            return finish(&publisher, || {
+                chromosomes::scaffold(&publisher, &split.context(), &reader(genomes), &mut cache.assemblies, &reads)
             });
         }
         &Task::Count { max_count } => {
@@ -123,8 +130,10 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
                 .map_err(|reason| publisher.fail_without_result(reads.summary.reads, reason.to_string()))?,
             false => thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs)?,
         };
+        let relative = spec.task.fasta().map(reader);
+        let ordered = chromosomes::of_assembly(&stages, &finished, relative.as_ref(), &mut cache.assemblies, &reads)?;
         member.team.catch_up()?;
-        publisher.publish(&reads, trimmed.trimming(), &finished).inspect(|_| pooled.pairs.clear())
+        publisher.publish(&reads, trimmed.trimming(), &finished, ordered.as_ref()).inspect(|_| pooled.pairs.clear())
     })
 }
 

@@ -22,7 +22,7 @@ pub(super) fn check(team: &Team, config: &Config, updates: &JobUpdates, reporter
     let sources = updates.sources();
     // A node that names no reads may join any job of its name, and success would delete the reads that this one has saved.
     if !config.spec.task.has_reads() && !sources.is_empty() {
-        let complaint = "an unfinished job of this name has reads; give the matrix another --job-name";
+        let complaint = "an unfinished job of this name has reads; give this one another --job-name";
         return Err(reporter.fail(Outcome::Refused(complaint.to_owned())));
     }
     let warnings = duplicates::check(sources.iter().map(|source| &source.declared));

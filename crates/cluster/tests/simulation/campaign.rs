@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use thresh_rules::chromosomes::scaffolds::Evidence;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
@@ -67,6 +68,8 @@ pub enum Run {
     Copies,
     /// Like `Copies`, but the losses come while a host is left out for its full disk.
     Standby,
+    /// Like `Paired`, but Hi-C or a relative orders the contigs, and the faults are aimed at that.
+    Chromosomes,
     /// Run the scenario of this name.
     Scripted(String),
 }
@@ -160,6 +163,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     }
     let is_spanned = matches!(how, Run::LongReads) && crate::lanes::pair_up_with_long_reads(&mut workload);
     let is_assembled = matches!(how, Run::Hifi) && crate::hifi::give_hifi_reads(&mut workload);
+    if let Run::Chromosomes = how {
+        crate::chromosomes::order_instead(&mut workload);
+        schedule::aim_at(&crate::chromosomes::PHASES, &mut schedule);
+    }
     if let Run::GroupedShards = how {
         workload.spec.group_shards = Some(4);
     }
@@ -172,6 +179,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     | Run::Libraries
     | Run::LongReads
     | Run::Hifi
+    | Run::Chromosomes
     | Run::Evaluation = how
     {
         schedule::add_partial_faults(&mut schedule);
@@ -231,6 +239,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     let expected = &judge.workload.expected;
     let has_gaps = expected.scaffolds.as_ref().is_some_and(|[fasta, _]| fasta.windows(4).any(|it| it == b"NNNN"));
     judge.count("jobs that mate pairs scaffold", usize::from(has_gaps && !expected.mate_libraries.is_empty()));
+    let joined_by =
+        expected.chromosomes.as_ref().and_then(|it| it.figures.ordered_by.filter(|_| it.figures.totals.joins > 4));
+    judge.count("jobs in which Hi-C makes joins", usize::from(joined_by == Some(Evidence::HiC)));
+    judge.count("jobs in which a relative makes joins", usize::from(joined_by == Some(Evidence::Relative)));
     judge.count("jobs with mate pairs among the ordinary ones", usize::from(expected.distant.is_some()));
     judge.count("jobs that long reads make one contig of", usize::from(is_spanned));
     judge.count("jobs that HiFi reads make one contig of", usize::from(is_assembled));

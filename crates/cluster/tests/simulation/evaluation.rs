@@ -17,11 +17,8 @@ pub const COMPARE: Phase = Phase::named("compare");
 pub fn evaluate_instead(workload: &mut Workload, faults: &mut [Fault]) {
     let (k, min_count) = (pick(&[None, Some(21), Some(35)]), workload.spec.options.min_count);
     let assemblies = Vec::from_iter((0..pick(&[1, 2])).map(|_| draw_assembly(&workload.reads)));
-    let paths = Vec::from_iter((0..assemblies.len()).map(|number| PathBuf::from(format!("assembly-{number}"))));
-    for (path, records) in paths.iter().zip(&assemblies) {
-        let text = records.iter().flat_map(|(name, letters)| [b">", name.as_bytes(), b"\n", letters, b"\n"].concat());
-        fs::write(path, Vec::from_iter(text)).unwrap();
-    }
+    let paths =
+        (0..).zip(&assemblies).map(|(number, it)| write_fasta(format!("assembly-{number}").into(), it)).collect();
     let spec = &mut workload.spec;
     spec.options = Options { ks: Vec::from_iter(k), min_count, unitigs: true, trim: false, ..Options::DEFAULT };
     spec.task = Task::Evaluate(EvaluationSpec { assemblies: paths, batch_letters: pick(&[20, 150, 5000]), command: 0 });
@@ -32,6 +29,13 @@ pub fn evaluate_instead(workload: &mut Workload, faults: &mut [Fault]) {
             *phase = COMPARE;
         }
     }
+}
+
+/// Gives the path back.
+pub fn write_fasta(path: PathBuf, records: &[Record]) -> PathBuf {
+    let text = records.iter().flat_map(|(name, letters)| [b">", name.as_bytes(), b"\n", letters, b"\n"].concat());
+    fs::write(&path, Vec::from_iter(text)).unwrap();
+    path
 }
 
 /// Each sequence is a chain of reads, of gaps and of stretches that are in no read. It may be empty.

@@ -210,7 +210,12 @@ fn draw_pairs() -> Vec<Pair> {
 }
 
 fn draw_lane(number: usize, pairs: &[Pair], are_paired: bool, spec: &JobSpec) -> Input {
-    let (is_compressed, batch_size) = (one_in(2), pick(&[300, 700, 2000]));
+    draw_scaled_lane(number, pairs, are_paired, spec, 1)
+}
+
+/// Its batches are `scale` times as large.
+pub fn draw_scaled_lane(number: usize, pairs: &[Pair], are_paired: bool, spec: &JobSpec, scale: u64) -> Input {
+    let (is_compressed, batch_size) = (one_in(2), scale * pick(&[300, 700, 2000]));
     let write = |mates: &[usize]| {
         let record = |(index, pair): (usize, &Pair)| {
             let records =

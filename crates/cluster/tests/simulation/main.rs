@@ -13,6 +13,7 @@
 #![cfg(target_os = "linux")]
 
 mod campaign;
+mod chromosomes;
 mod clients;
 mod cluster;
 mod disk;
@@ -154,6 +155,20 @@ fn seeds_with_hifi_reads_keep_every_promise() {
     let phases = hifi::PHASES.map(|phase| format!("faults in phase {phase}"));
     for what in phases.iter().map(String::as_str).chain(["jobs that HiFi reads make one contig of"]) {
         assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 1), "few {what}");
+    }
+}
+
+#[test]
+fn seeds_with_hic_or_a_relative_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..100);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Chromosomes);
+    let faults = chromosomes::PHASES.map(|phase| format!("faults in phase {phase}"));
+    for what in faults
+        .iter()
+        .map(String::as_str)
+        .chain(["jobs in which Hi-C makes joins", "jobs in which a relative makes joins"])
+    {
+        assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 10), "few {what}");
     }
 }
 

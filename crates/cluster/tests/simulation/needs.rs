@@ -49,7 +49,9 @@ impl Need {
             Self::Batch => &["submit the stream again"],
             Self::Manifest => &["no client for", "submit the stream again"],
             Self::FreeOut => {
-                return ["assembly", "evaluation"].iter().any(|it| reason.contains(&format!("holds a finished {it}")));
+                return ["assembly", "evaluation", "scaffolding"]
+                    .iter()
+                    .any(|it| reason.contains(&format!("holds a finished {it}")));
             }
             Self::SecondNode => &["too few nodes are left"],
             Self::SecondHost => &["no second host is left"],

@@ -131,7 +131,7 @@ impl DistantPairs {
 /// This is the warning about them.
 impl fmt::Display for DistantPairs {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let without_hi_c = "leave any Hi-C reads out, since many of them are chimeric";
+        let without_hi_c = "give any Hi-C reads with --hic R1,R2, since many of them are chimeric";
         let (what, advice) = match self.by_strands {
             _ if self.ligated().next().is_some() => ("are ligated, as those of a Hi-C library are", without_hi_c),
             [_, opposite] if opposite > 0 && !has_no_orientation(self.by_strands) => (

@@ -288,7 +288,7 @@ impl fmt::Display for Unusable {
             Self::NotInward { inward_percent } => write!(
                 out,
                 "only {inward_percent}% of them face each other within {LONGEST_INSERT} bases; check that the files \
-                 are mates and not of a Hi-C library, and give mate pairs with --mate-pairs R1,R2"
+                 are mates, and give Hi-C with --hic R1,R2 and mate pairs with --mate-pairs R1,R2"
             ),
         }
     }

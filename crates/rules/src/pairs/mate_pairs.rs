@@ -269,7 +269,7 @@ impl NoMatePairs {
                  paired-end reads, give them with -1 and -2"
             }
             Self::HiC => {
-                "they look like Hi-C pairs, which have no one distance or orientation; leave them out, since many of their reads are chimeric"
+                "they look like Hi-C pairs, which have no one distance or orientation; give them with --hic R1,R2"
             }
         };
         format!("the mate pairs in {name} make no join, because {reason}")

@@ -2,25 +2,28 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use clap::builder::ArgPredicate;
 use clap::{ArgGroup, Args};
 
+use super::scaffold::USUAL_PREFIX;
 use super::tables::{USUAL_K, USUAL_MAX_COUNT, USUAL_MIN_COUNT};
-use super::{Assembly, Count, Evaluate, Job, Matrix};
+use super::{Assembly, Count, Evaluate, Job, Matrix, Scaffold};
 
-const ONLY_FOR_ASSEMBLIES: [&str; 8] =
-    ["mate_pairs", "long_reads", "unitigs", "no_trim", "min_contig_len", "haplotypes", "prefix", "gfa"];
+const ONLY_FOR_ASSEMBLIES: [&str; 7] =
+    ["mate_pairs", "long_reads", "unitigs", "no_trim", "min_contig_len", "haplotypes", "gfa"];
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("task").conflicts_with_all(ONLY_FOR_ASSEMBLIES)))]
 #[command(mut_arg("min_count", |arg| arg.default_value_if("count", "true", USUAL_MIN_COUNT)))]
+#[command(mut_arg("prefix", |arg| arg.default_value_if("assembly", ArgPredicate::IsPresent, USUAL_PREFIX)))]
 pub struct Check {
-    /// Ask about the result of `evaluate` with this assembly
+    /// Ask about the result of `evaluate` with this assembly or, with --hic or --relative, about that of `scaffold`
     #[arg(long, value_name = "FASTA", group = "task")]
     assembly: Vec<PathBuf>,
 
     /// Ask about the result of `count`
-    #[arg(long, group = "task", conflicts_with = "genome_size")]
+    #[arg(long, group = "task", conflicts_with_all = ["genome_size", "prefix", "Evidence"])]
     count: bool,
 
     /// The --max-count that `count` was given
@@ -28,7 +31,7 @@ pub struct Check {
     max_count: u32,
 
     /// Ask about the result of `matrix` with this sheet
-    #[arg(long, value_name = "SHEET", group = "task", conflicts_with_all = ["genome_size", "k", "Files"])]
+    #[arg(long, value_name = "SHEET", group = "task", conflicts_with_all = ["genome_size", "k", "Files", "prefix", "Evidence"])]
     samples: Option<PathBuf>,
 
     /// The --min-samples that `matrix` was given
@@ -44,9 +47,19 @@ impl Check {
     pub fn into_job(self) -> Result<Job> {
         let Self { assembly, count, max_count, samples, min_samples, job } = self;
         if assembly.is_empty() && !count && samples.is_none() {
-            return Ok(job);
+            return job.of_assembly();
         }
-        let Job { assembly: Assembly { files, out, k, min_count, genome_size, force, .. }, cluster, .. } = job;
+        let Job {
+            assembly: Assembly { files, out, k, min_count, genome_size, force, evidence, prefix, .. },
+            cluster,
+            ..
+        } = job;
+        if !evidence.hic.is_empty() || evidence.relative.is_some() {
+            let Ok([assembly]) = <[_; 1]>::try_from(assembly) else {
+                bail!("`scaffold` takes one --assembly; give that")
+            };
+            return Scaffold { assembly, evidence, out, prefix, force, cluster }.into_job();
+        }
         ensure!(k.len() < 2, "an evaluation or a table has one value of k; give that of its command");
         let k = k.first().copied();
         match samples {

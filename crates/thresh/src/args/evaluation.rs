@@ -1,7 +1,8 @@
-//! Turns the options of `evaluate` into its task.
+//! Turns the FASTA files of `evaluate`, `scaffold` and `--relative` into a part of their task.
 
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use thresh_cluster::EvaluationSpec;
 
 use super::Cluster;
@@ -10,8 +11,12 @@ use crate::slurm_step::Step;
 /// What is known of a letter of an assembly takes several bytes, so its batches are smaller than those of the reads.
 const BATCH_BYTES_PER_LETTER: u64 = 8;
 
-/// What the nodes of an evaluation of these assemblies must agree on.
-pub fn spec(cluster: &Cluster, assemblies: Vec<PathBuf>) -> EvaluationSpec {
+/// What the nodes of a job that reads these FASTA files must agree on.
+pub fn spec<'a>(cluster: &Cluster, paths: impl IntoIterator<Item = &'a PathBuf>) -> Result<EvaluationSpec> {
+    let assemblies = paths.into_iter().map(std::path::absolute).collect::<Result<Vec<_>, _>>()?;
+    for path in &assemblies {
+        ensure!(path.to_str().is_some(), "{} is not valid UTF-8; rename it", path.display());
+    }
     // The commands of `--peers` have nothing in common that is new, so they never replace an evaluation.
     let command = match Step::current() {
         _ if cluster.peers.is_some() => 0,
@@ -21,5 +26,5 @@ pub fn spec(cluster: &Cluster, assemblies: Vec<PathBuf>) -> EvaluationSpec {
         _ => thresh_files::unique_number(),
     };
     let batch_letters = (cluster.batch_size / BATCH_BYTES_PER_LETTER) as usize;
-    EvaluationSpec { assemblies, batch_letters, command }
+    Ok(EvaluationSpec { assemblies, batch_letters, command })
 }

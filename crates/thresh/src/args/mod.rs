@@ -2,6 +2,7 @@
 
 mod check;
 mod evaluation;
+mod scaffold;
 mod tables;
 mod values;
 
@@ -21,6 +22,7 @@ use thresh_rules::library::GivenAs;
 use thresh_rules::{Haplotypes, Options};
 
 pub use self::check::Check;
+pub use self::scaffold::{Evidence, Scaffold};
 pub use self::tables::{Count, Dump, Matrix};
 use self::values::{
     List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_ranks, parse_two_files, read_list,
@@ -71,6 +73,8 @@ struct Files {
 
 /// The options that say what to assemble. The result depends on no others.
 #[derive(Args)]
+#[command(mut_arg("hic", |hic| hic.conflicts_with_all(["single", "unitigs"])))]
+#[command(mut_arg("relative", |relative| relative.conflicts_with("unitigs")))]
 pub struct Assembly {
     #[command(flatten)]
     files: Files,
@@ -82,6 +86,9 @@ pub struct Assembly {
     /// HiFi or Nanopore reads of the same sample, separated by commas. They join the contigs, for which 3x to 7x is enough
     #[arg(long, value_name = "FILES", value_delimiter = ',')]
     long_reads: Vec<PathBuf>,
+
+    #[command(flatten)]
+    pub evidence: Evidence,
 
     /// Whether the job only counts k-mers. Its request has always said `single` for that.
     #[arg(skip)]
@@ -337,12 +344,8 @@ impl Evaluate {
     pub fn into_job(self) -> Result<Job> {
         let Self { assembly: evaluated, files, out, k, min_count, genome_size, force, cluster, patterns } = self;
         ensure!(evaluated.len() <= MOST_ASSEMBLIES, "give --assembly at most twice; join the files of one with `cat`");
-        for path in &evaluated {
-            ensure!(std::path::absolute(path)?.to_str().is_some(), "{} is not valid UTF-8; rename it", path.display());
-        }
-        let evaluated = evaluated.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
         let assembly = Assembly { genome_size, ..Assembly::counting(files, out, k, min_count, force) };
-        let task = Task::Evaluate(evaluation::spec(&cluster, evaluated));
+        let task = Task::Evaluate(evaluation::spec(&cluster, &evaluated)?);
         Ok(Job { patterns, ..Job::without_contigs(task, assembly, cluster)? })
     }
 }
@@ -395,6 +398,7 @@ impl Assembly {
             unitigs: true,
             mate_pairs: Vec::new(),
             long_reads: Vec::new(),
+            evidence: Evidence::default(),
             is_counting: true,
             no_trim: true,
             min_contig_len,
@@ -431,6 +435,9 @@ impl Assembly {
         if !self.long_reads.is_empty() {
             reads["long_reads"] = self.long_reads.len().into();
         }
+        if !self.evidence.hic.is_empty() {
+            reads["hic"] = self.evidence.hic.len().into();
+        }
         Ok(reads)
     }
 
@@ -463,6 +470,8 @@ impl Assembly {
     pub fn given_as(&self, lane: usize, files: &ReadFiles) -> GivenAs {
         if !self.unitigs && self.has_long_reads_in(files) {
             return GivenAs::LongReads;
+        } else if (self.mate_pairs.len()..self.libraries()).contains(&lane) {
+            return GivenAs::HiC;
         }
         if lane < self.mate_pairs.len() && !self.pairs_nothing() { GivenAs::MatePairs } else { GivenAs::Ordinary }
     }
@@ -472,9 +481,14 @@ impl Assembly {
         if self.unitigs { 0 } else { self.long_reads.len() }
     }
 
-    /// The number of lanes that are given with --mate-pairs, or with -1 and -2.
+    /// The number of lanes that are given with --mate-pairs or --hic.
+    fn libraries(&self) -> usize {
+        self.mate_pairs.len() + self.evidence.hic.len()
+    }
+
+    /// The number of those, and of the lanes that are given with -1 and -2.
     pub fn given_mates(&self) -> usize {
-        self.mate_pairs.len() + self.files.first_mates.len()
+        self.libraries() + self.files.first_mates.len()
     }
 
     /// The number of [`Self::paths`] that options say hold pairs. They come first.
@@ -482,14 +496,14 @@ impl Assembly {
         2 * self.given_mates() + self.files.interleaved.len()
     }
 
-    /// Groups [`Self::paths`] into lanes of pairs and of single reads. The libraries of mate pairs come first, and
+    /// Groups [`Self::paths`] into lanes of pairs and of single reads. The libraries of mate pairs and of Hi-C come first, and
     /// then those given with -1 and -2. Index reads among those are refused, unless the lane's first file `is_settled`.
     pub fn lanes(&self, is_settled: impl Fn(&Path) -> bool) -> Result<Vec<ReadFiles>> {
         let paths = self.paths()?;
         if !self.checks_mates() {
             return Ok(paths.into_iter().map(Lane::Single).collect());
         }
-        let (libraries, rest) = paths.split_at(2 * self.mate_pairs.len());
+        let (libraries, rest) = paths.split_at(2 * self.libraries());
         let (firsts, rest) = rest.split_at(self.files.first_mates.len());
         let (seconds, rest) = rest.split_at(self.files.second_mates.len());
         let (interleaved, others) = rest.split_at(self.files.interleaved.len());
@@ -518,7 +532,7 @@ impl Assembly {
         Ok(paired.chain(interleaved.iter().cloned().map(Lane::Interleaved)).chain(singles).collect())
     }
 
-    /// Returns every input: those of --mate-pairs, of -1, of -2, of --interleaved, the rest, and those of --long-reads. The paths are
+    /// Returns every input: those of --mate-pairs, of --hic, of -1, of -2, of --interleaved, the rest, and those of --long-reads. The paths are
     /// absolute, so that they mean the same to every node.
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
         let (first, second) = (self.files.first_mates.len(), self.files.second_mates.len());
@@ -530,6 +544,7 @@ impl Assembly {
     pub fn given_paths(&self) -> impl Iterator<Item = &Path> {
         let Files { first_mates, second_mates, interleaved, reads, list, cram_reference: _, single: _ } = &self.files;
         let others = [first_mates, second_mates, interleaved, reads].into_iter().chain(list.as_ref().map(|it| &it.0));
-        self.mate_pairs.iter().flatten().chain(others.flatten()).chain(&self.long_reads).map(PathBuf::as_path)
+        let libraries = self.mate_pairs.iter().chain(&self.evidence.hic);
+        libraries.flatten().chain(others.flatten()).chain(&self.long_reads).map(PathBuf::as_path)
     }
 }

@@ -57,7 +57,7 @@ impl Claims {
             };
             Some(Found::all(job, &identity, Some(&state()?), scope).ok()?.iter().any(may_have_published))
         };
-        let in_the_way = in_the_way.filter(|_| !job.assembly.force || !job.task.evaluated().is_empty());
+        let in_the_way = in_the_way.filter(|_| !job.assembly.force || !job.task.genomes().is_empty());
         let published = in_the_way.filter(|result| unless_hung(job, || is_own(result)) == Some(true));
         Ok(Self { forfeited: output::check_for_resumed_job(job, published)?, published })
     }
@@ -113,9 +113,7 @@ impl<'a> Survey<'a> {
     pub fn attempt(&self, nodes: usize, host: &str) -> Result<Attempt> {
         if let Some(other) = self.meant().filter(|it| !self.job.task.has_reads() && !it.record.inputs.is_empty()) {
             let place = other.path.display();
-            bail!(Refusal(format!(
-                "{place} is of a job with reads; give the matrix another --state-dir or --job-name"
-            )));
+            bail!(Refusal(format!("{place} is of a job with reads; give this one another --state-dir or --job-name")));
         }
         // A file that is gone would be refused first, though another host may have saved it.
         if self.meant().is_none()

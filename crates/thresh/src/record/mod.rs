@@ -34,7 +34,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Declared, SourceChecksum, SourceId, Task};
+use thresh_cluster::{Declared, SourceChecksum, SourceId};
 use thresh_files::Mark;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -207,7 +207,7 @@ impl Identity {
         let real_out = out.canonicalize().ok().filter(|_| launcher.home().is_none());
         let command = digest(&(real_out.map_or_else(|| std::path::absolute(out), Ok)?, names));
         let evaluated = Self::evaluating(job.task.evaluated());
-        let (assembles, out) = (job.task == Task::Assemble, std::path::absolute(out)?);
+        let (assembles, out) = (job.task.assembles(), std::path::absolute(out)?);
         Ok(Self { name: job.cluster.job_name.clone(), launcher, names, command, evaluated, assembles, out })
     }
 

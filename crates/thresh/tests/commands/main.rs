@@ -4,6 +4,7 @@
 mod common;
 
 mod assembly;
+mod chromosomes;
 mod damaged_input;
 mod decoders;
 mod door;

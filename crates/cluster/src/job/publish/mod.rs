@@ -7,6 +7,7 @@
 //! alone replaces the assembly there. `contigs.fa`, or the manifest of the parts, appears last, when everything else is synced.
 
 mod checksum;
+mod chromosomes;
 mod confirm;
 mod delivery;
 mod folder;
@@ -34,6 +35,7 @@ use thresh_rules::evaluation::Comparison;
 use thresh_rules::format::spectrum_tsv;
 use thresh_rules::{NoContigs, Options};
 
+pub(super) use self::chromosomes::Ordered;
 pub(super) use self::confirm::Confirmed;
 pub(super) use self::folder::OutFolder;
 use self::folder::SmallFiles;
@@ -65,13 +67,19 @@ pub(super) struct Publisher<'a> {
 
 impl Publisher<'_> {
     /// Publishes an assembly.
-    pub fn publish(&self, reads: &Reads, trimming: Option<thresh_report::Trimming>, finished: &Finished) -> Result<()> {
+    pub fn publish(
+        &self,
+        reads: &Reads,
+        trimming: Option<thresh_report::Trimming>,
+        finished: &Finished,
+        ordered: Option<&Ordered>,
+    ) -> Result<()> {
         let k = finished.statistics.rounds.last().map_or(0, |round| round.k);
         let (drafts, config, team) = (self.begin(k, reads), self.out.config, &*self.out.member.team);
-        let texts = texts(team, &config.spec.options, finished)?;
+        let texts = texts(team, &config.spec.options, finished, ordered)?;
         let folders = Folders::survey(&self.out, &drafts)?;
         let (manifest, measured) =
-            self.write((&drafts, &folders), &texts, || record::measure(team, finished, reads))?;
+            self.write((&drafts, &folders), &texts, || record::measure(team, finished, ordered, reads))?;
         let (run, measurements) =
             self.recorder.describe(reads, trimming, finished, measured, manifest[CONTIGS].crc32)?;
         if run.contigs == 0 {
@@ -84,7 +92,7 @@ impl Publisher<'_> {
             steps: self.recorder.steps_file(&run.job),
             summary: run.summary(),
             warnings: run.warnings,
-            provenance: &reads.provenance,
+            provenance: ordered.map_or(&reads.provenance, |it| &it.provenance),
         };
         self.put_in_place((&drafts, &folders), &manifest, &small, reads)
     }
@@ -179,7 +187,12 @@ impl Publisher<'_> {
 }
 
 /// This member's range of each large file, with its name.
-fn texts<'a>(team: &Team, options: &Options, finished: &'a Finished) -> Result<Vec<(&'static str, Text<'a>)>> {
+fn texts<'a>(
+    team: &Team,
+    options: &Options,
+    finished: &'a Finished,
+    ordered: Option<&'a Ordered>,
+) -> Result<Vec<(&'static str, Text<'a>)>> {
     let (Sequences { contigs, alternates, scaffolds, .. }, mut texts) = (&finished.sequences, Vec::new());
     if options.gfa {
         texts.push((GRAPH, Text::of_graph(team, &finished.graph, contigs, options)?));
@@ -188,7 +201,9 @@ fn texts<'a>(team: &Team, options: &Options, finished: &'a Finished) -> Result<V
         texts.push((ALTERNATES, Text::of_alternates(team, alternates, contigs, options)?));
         texts.push((TABLE, Text::of_table(team, contigs, finished.scale, options)?));
     }
-    if let Some(scaffolds) = scaffolds {
+    if let Some(scaffolds) = ordered.and_then(|it| it.scaffolds.as_ref()) {
+        texts.extend(chromosomes::texts(team, scaffolds)?);
+    } else if let Some(scaffolds) = scaffolds {
         texts.extend([SCAFFOLDS, AGP].into_iter().zip(Text::of_scaffolds(team, scaffolds, options)?));
     }
     texts.push((CONTIGS, Text::of_contigs(team, contigs, options)?));

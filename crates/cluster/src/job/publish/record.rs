@@ -11,6 +11,7 @@ use thresh_pool::Pool;
 use thresh_report::{Job, Measurements, NodeLoad, NodeSteps, Run, Timing, Trace, Trimming};
 use tokio::time::Instant;
 
+use super::Ordered;
 use crate::SourceKind;
 use crate::config::Config;
 use crate::job::context::{JobUpdates, Member, Phases, resources_used};
@@ -19,17 +20,24 @@ use crate::store::Store;
 use crate::version::version;
 
 /// What the sequences of all members are like.
-pub(super) struct Measured {
+pub(super) struct Measured<'a> {
     lengths: Lengths,
     scaffolds: Option<Lengths>,
     measurements: Measurements,
+    ordered: Option<&'a Ordered>,
 }
 
 /// The whole team must call this.
-pub(super) fn measure(team: &Team, finished: &Finished, reads: &Reads) -> Result<Measured> {
+pub(super) fn measure<'a>(
+    team: &Team,
+    finished: &Finished,
+    ordered: Option<&'a Ordered>,
+    reads: &Reads,
+) -> Result<Measured<'a>> {
     let (lengths, measurements) = thresh_assembly::measure(team, finished, reads.summary.reads)?;
-    let scaffolds = finished.sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it)).transpose()?;
-    Ok(Measured { lengths, scaffolds, measurements })
+    let by_pairs = || finished.sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it));
+    let scaffolds = ordered.and_then(|it| Some(it.scaffolds.as_ref()?.lengths(team))).or_else(by_pairs).transpose()?;
+    Ok(Measured { lengths, scaffolds, measurements, ordered })
 }
 
 /// Where a member finds its figures.
@@ -51,7 +59,7 @@ impl Recorder<'_> {
         reads: &Reads,
         trimming: Option<Trimming>,
         Finished { sequences, statistics, .. }: &Finished,
-        Measured { lengths, scaffolds, measurements }: Measured,
+        Measured { lengths, scaffolds, measurements, ordered }: Measured,
         contigs_crc32: u32,
     ) -> Result<(Run, Measurements)> {
         // A command looks for overlooked mates only among the files that it names itself.
@@ -65,6 +73,7 @@ impl Recorder<'_> {
         let (nx, lx) = nx_and_lx(&lengths);
         let of_inputs = self.config.input_warnings.iter();
         let others = statistics.warnings.iter().filter(|it| of_inputs.clone().all(|known| known.code != it.code));
+        let others = others.chain(ordered.iter().flat_map(|it| &it.warnings));
         let (warnings, warning_codes) = thresh_rules::warning::listed(of_inputs.clone().chain(others).cloned());
         let mut run = Run {
             job,
@@ -88,6 +97,7 @@ impl Recorder<'_> {
             alternate_bases: sequences.alternate_bases,
             scaffolds: scaffolds.as_ref().map(|lengths| lengths.values().sum()),
             scaffold_n50: scaffolds.and_then(|lengths| nx_and_lx(&lengths).0.get(50).copied()),
+            chromosomes: ordered.map(|it| it.report.clone()),
             contigs_crc32,
             n50: nx.get(50).copied().unwrap_or(0),
             longest_contig: nx.first().copied().unwrap_or(0),

@@ -1,0 +1,149 @@
+//! Places the pairs, drops the duplicates, and brings both ends of each contact to their homes.
+
+use foldhash::HashMap;
+use thresh_dna::mix;
+use thresh_exchange::{Result, Team};
+use thresh_reads::Batch;
+use thresh_rules::chromosomes::contacts::{Hit, Ligation, PLACE_BITS, PairCounts, seeds_of_mate};
+use thresh_rules::chromosomes::figures::Figures;
+use thresh_rules::chromosomes::seeds::{Seeding, Site};
+use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, all_to_all, together};
+
+use crate::Libraries;
+use crate::genome::Genome;
+use crate::seeds::{self, Sites};
+
+/// About so many seeds of a mate are hits.
+const HITS_PER_MATE: u64 = 3;
+
+/// Gives the position of each end of each contact and that of its other end, and counts the contacts in the figures. The whole team
+/// must call this.
+pub(crate) fn contacts(
+    team: &Team,
+    contigs: &Genome,
+    libraries: &Libraries,
+    figures: &mut Figures,
+) -> Result<Option<Inbox>> {
+    if libraries.totals.is_empty() {
+        return Ok(None);
+    }
+    let ids = MateIds::of(libraries);
+    let (counts, ligations) = ligations(team, hits(team, contigs, libraries, ids)?, libraries, ids)?;
+    let layout = contigs.homes.layout(team, 2 * ligations.team_words());
+    let ([ends], [contacts]) = together(team, [layout], |[channel]| {
+        let counts = channel.map(ligations.indices(), |bucket, outbox| {
+            let mut molecules = HashMap::<u64, Ligation>::default();
+            ligations.buckets().drain(bucket, |words| {
+                for [library, one, other] in <[u64; 3]>::read_all(words) {
+                    let (library, new) = (library as usize, Ligation([Hit(one), Hit(other)]));
+                    if counts[library].verdict().is_ok() {
+                        molecules.entry(new.molecule(library)).and_modify(|it| *it = new.min(*it)).or_insert(new);
+                    }
+                }
+                Ok(())
+            })?;
+            for ends in molecules.values().map(|it| it.contact()).flat_map(|[one, other]| [[one, other], [other, one]])
+            {
+                outbox.send(contigs.homes.bucket_of(ends[0]), &ends)?;
+            }
+            Ok(molecules.len() as u64)
+        })?;
+        Ok([counts.into_iter().sum()])
+    })?;
+    (figures.libraries, figures.contacts) = (counts, contacts);
+    Ok(Some(ends))
+}
+
+/// Gives each mate a number that says its library, its batch and its place there. The two of a pair differ in the lowest bit.
+#[derive(Clone, Copy)]
+struct MateIds {
+    libraries: u64,
+}
+
+impl MateIds {
+    /// A batch has less than 4 GB of text, in which a read takes at least 16 bytes if it has a seed.
+    const PLACE_IN_BATCH_BITS: u32 = 28;
+
+    fn of(libraries: &Libraries) -> Self {
+        Self { libraries: libraries.totals.len() as u64 }
+    }
+
+    fn first_of(self, library: usize, batch: usize) -> u64 {
+        let number = batch as u64 * self.libraries + library as u64;
+        assert!(number.leading_zeros() >= Self::PLACE_IN_BATCH_BITS + PLACE_BITS, "there are too many batches of Hi-C");
+        number << Self::PLACE_IN_BATCH_BITS
+    }
+
+    fn library_of(self, mate: u64) -> usize {
+        ((mate >> Self::PLACE_IN_BATCH_BITS) % self.libraries) as usize
+    }
+}
+
+/// Looks up the seeds of all mates. Gives the id and a hit of a mate for each that is found, in the bucket of its pair.
+fn hits(team: &Team, contigs: &Genome, libraries: &Libraries, ids: MateIds) -> Result<Inbox> {
+    let [mates, bases] = [0, 1].map(|kind| libraries.totals.iter().map(|it| it[kind]).sum::<u64>());
+    let seeding = Seeding::for_reads((bases / mates.max(1)) as usize);
+    let ([index, asked], []) = together(team, [seeds::layout(team, contigs.bases(), seeding); 2], |[index, asked]| {
+        seeds::send(contigs, seeding, index)?;
+        (libraries.scan)(&|library, number, batch| {
+            asked.with_outbox(|outbox| ask(batch, ids.first_of(library, number), seeding, outbox))
+        })
+        .map(|()| [])
+    })?;
+    let layout = BucketLayout::for_words(team, 2 * HITS_PER_MATE * mates);
+    let (_, hits) = all_to_all(team, layout, index.indices(), |bucket, outbox| {
+        let sites = Sites::take(&index, bucket)?;
+        asked.buckets().drain(bucket, |words| {
+            for [key, question] in <[u64; 2]>::read_all(words) {
+                let Some(site) = sites.only(key) else { continue };
+                let (mate, in_mate) = (question >> PLACE_BITS, Site(question & ((1 << PLACE_BITS) - 1)));
+                outbox.send_by_hash(mix(mate / 2), &[mate, Hit::new(in_mate, site).0])?;
+            }
+            Ok(())
+        })
+    })?;
+    Ok(hits)
+}
+
+fn ask(batch: &Batch, first_id: u64, seeding: Seeding, outbox: &mut Outbox) -> Result<()> {
+    let (mut id, mut questions) = (first_id, Vec::new());
+    for pair in batch.pairs().filter(|pair| pair.iter().all(|mate| mate.len() >= seeding.k)) {
+        for mate in pair {
+            let mut note = |seed| questions.push([Site::of(seed, 0).0 | id << PLACE_BITS, seed.key]);
+            mate.stretches().for_each(|stretch| seeds_of_mate(seeding, stretch, |at| mate.word(at), &mut note));
+            id += 1;
+        }
+        questions.drain(..).try_for_each(|[question, key]| outbox.send_by_hash(key, &[key, question]))?;
+    }
+    Ok(())
+}
+
+/// Gives the counts of each library, and the library and the hits of each ligation in the bucket of its duplicates.
+fn ligations(team: &Team, hits: Inbox, libraries: &Libraries, ids: MateIds) -> Result<(Vec<PairCounts>, Inbox)> {
+    const NO_HIT: Hit = Hit(u64::MAX);
+    let layout = BucketLayout::for_words(team, hits.team_words() / (2 * HITS_PER_MATE));
+    let (own, ligations) = all_to_all(team, layout, hits.indices(), |bucket, outbox| {
+        let (hits, mut firsts) = (hits.take(bucket)?, HashMap::<u64, [Hit; 2]>::default());
+        firsts.reserve(hits.words() / 8);
+        for [mate, hit] in hits.records::<[u64; 2]>() {
+            let first = &mut firsts.entry(mate & !1).or_insert([NO_HIT; 2])[mate as usize % 2];
+            *first = Hit(hit).min(*first);
+        }
+        let mut counts = vec![PairCounts::default(); ids.libraries as usize];
+        for (mate, firsts) in firsts.into_iter().filter(|it| !it.1.contains(&NO_HIT)) {
+            let library = ids.library_of(mate);
+            if let Some(ligation @ Ligation([one, other])) = counts[library].add_placed(firsts) {
+                outbox.send_by_hash(ligation.molecule(library), &[library as u64, one.0, other.0])?;
+            }
+        }
+        Ok(counts)
+    })?;
+    let add = |mut all: Vec<PairCounts>, more: Vec<PairCounts>| {
+        all.iter_mut().zip(more).for_each(|(all, more)| *all += more);
+        all
+    };
+    let placed = team.all_reduce(own.into_iter().reduce(add).expect("each node has a bucket"), add)?;
+    let counts =
+        placed.into_iter().zip(&libraries.totals).map(|(it, [mates, _])| PairCounts { pairs: mates / 2, ..it });
+    Ok((counts.collect(), ligations))
+}

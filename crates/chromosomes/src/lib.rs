@@ -1,0 +1,102 @@
+//! How a team orders contigs into chromosomes, by the rules of [`thresh_rules::chromosomes`].
+//!
+//! The contigs, and any relative, are a [`Genome`] in pages of at most a megabase. Each page has a bucket, which is the *home* of
+//! the contigs that begin in it. The bases stay in their pages until the last step.
+//!
+//! | Step | What travels | To |
+//! |---|---|---|
+//! | `seeds` | The seeds of the contigs, and those of the reads or of the relative | The bucket of their key |
+//! | `hic::contacts` | Each hit, then each ligation, then both ends of each contact | Its pair, its duplicates, the homes |
+//! | `hic::pieces` | Each end of a contact, once it is stretched | The home of the other end |
+//! | `hic::regions` | Labels, then the contacts within each region, then a sample of those between scaffolds | The homes, the region, the first node |
+//! | `relative` | The seeds that both genomes have once | The homes |
+//! | `sections` | The placed pieces | The bucket of their chromosome |
+//! | `text` | The rows, and then the bases | The pages, and the *tiles* that write a megabase of `scaffolds.fa` each |
+//!
+//! # Memory
+//!
+//! All that grows with the input is in the pool, but for what one task holds. A region or the backbone takes about 100 bytes for each
+//! of its contacts, whose number is [bounded](thresh_rules::chromosomes::regions::Bounds). A home takes 8 bytes for each kilobase of its
+//! contigs, and a chromosome 300 bytes for each of its contigs.
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
+mod genome;
+mod hic;
+mod kept;
+mod page;
+mod relative;
+mod sections;
+mod seeds;
+mod text;
+
+use thresh_exchange::{Result, Team};
+use thresh_reads::Batch;
+use thresh_rules::Options;
+use thresh_rules::chromosomes::figures::Figures;
+use thresh_rules::chromosomes::regions::Bounds;
+use thresh_rules::chromosomes::scaffolds::Evidence;
+
+pub use crate::genome::Genome;
+use crate::relative::Relative;
+use crate::sections::Sections;
+pub use crate::text::{Scaffolds, Total};
+
+/// Is given the number of a library, that of one of its batches in the whole job, and that batch.
+pub type VisitBatch<'a> = dyn Fn(usize, usize, &Batch) -> Result<()> + Sync + 'a;
+
+/// The libraries of Hi-C.
+pub struct Libraries<'a> {
+    /// The number of the reads in each, and that of their bases.
+    pub totals: Vec<[u64; 2]>,
+    /// Visits each batch of each, on one thread of one node. The whole team calls it together.
+    pub scan: &'a dyn Fn(&VisitBatch) -> Result<()>,
+}
+
+/// What orders the contigs, and how.
+pub struct Given<'a> {
+    /// There may be none.
+    pub libraries: Libraries<'a>,
+    /// The genome of a relative.
+    pub relative: Option<Genome>,
+    /// The sizes of the problems.
+    pub bounds: Bounds,
+    /// Of these, only the prefix counts.
+    pub options: &'a Options,
+    /// Is called before each step that may take long, and now and then during it.
+    pub announce: &'a (dyn Fn(Step) + Sync),
+}
+
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// It begins to compare the contigs with the reads or with the relative.
+    Place,
+    /// It begins to put them in order.
+    Order,
+    /// It has done a little more of either.
+    Advance,
+}
+
+/// Orders the contigs. Gives this node's share of the scaffolds, unless no evidence can be used. The whole team must call this.
+pub fn scaffold(team: &Team, contigs: &Genome, given: Given) -> Result<(Option<Scaffolds>, Figures)> {
+    let Given { libraries, relative, bounds, options, announce } = given;
+    let mut figures = Figures { contig_bases: contigs.bases(), ..Figures::default() };
+    announce(Step::Place);
+    let contacts = hic::contacts(team, contigs, &libraries, &mut figures)?;
+    let relative = relative.map(|genome| Relative::compare(team, contigs, genome)).transpose()?;
+    figures.kinship = relative.as_ref().map(|it| it.kinship);
+    figures.ordered_by = figures.evidence();
+    let Some(evidence) = figures.ordered_by else { return Ok((None, figures)) };
+
+    announce(Step::Order);
+    let ordered = match contacts.filter(|_| evidence == Evidence::HiC) {
+        Some(ends) => Some(hic::order(team, contigs, ends, (figures.depth(), bounds), &|| announce(Step::Advance))?),
+        None => None,
+    };
+    let relative = relative.filter(|it| it.kinship.is_close());
+    let sections = Sections::lay_out(team, contigs, ordered.as_ref(), relative.as_ref())?;
+    let guides = relative.map_or(Vec::new(), |it| it.guides);
+    let writer = sections.name(options, evidence, &guides, &mut figures);
+    Ok((Some(Scaffolds::spell(team, contigs, &sections, writer)?), figures))
+}

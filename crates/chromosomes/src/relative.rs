@@ -1,0 +1,66 @@
+//! Finds the seeds that the contigs share with a relative, and places the pieces of each home by them.
+
+use std::ops::Range;
+
+use thresh_exchange::{Result, Team};
+use thresh_rules::chromosomes::Position;
+use thresh_rules::chromosomes::relative::{self, Guide, Kinship, Match, Shared};
+use thresh_rules::chromosomes::seeds::{Seeding, Site};
+use thresh_shuffle::{Inbox, Record, together};
+
+use crate::genome::Genome;
+use crate::seeds::{self, Sites};
+
+pub(crate) struct Relative {
+    pub guides: Vec<Guide>,
+    pub kinship: Kinship,
+    /// The two sites of each shared seed, at the home of its contig.
+    shared: Inbox,
+}
+
+impl Relative {
+    /// The whole team must call this.
+    pub fn compare(team: &Team, contigs: &Genome, relative: Genome) -> Result<Self> {
+        let (seeding, bases) = (Seeding::for_relative(), relative.bases());
+        let guides = team.map(relative.indices(), |page| {
+            let long =
+                relative.sequences(page)?.into_iter().filter(|it| Guide::is_long_enough(it.1.end - it.1.start, bases));
+            Ok(Vec::from_iter(long.map(|(name, bases)| Guide { name, bases })))
+        })?;
+        let guides = team.all_gather(guides.concat())?.concat();
+        let ([own, theirs], []) =
+            together(team, [seeds::layout(team, bases.max(contigs.bases()), seeding); 2], |[own, theirs]| {
+                seeds::send(contigs, seeding, own)?;
+                seeds::send(&relative, seeding, theirs).map(|()| [])
+            })?;
+        drop(relative);
+        let layout = contigs.homes.layout(team, 2 * contigs.bases() / seeding.one_in as u64);
+        let ([shared], counts) = together(team, [layout], |[channel]| {
+            let counts = channel.map(own.indices(), |bucket, outbox| {
+                let (own, theirs) = (Sites::take(&own, bucket)?, Sites::take(&theirs, bucket)?);
+                let mut counts = [own.unique().count() as u64, theirs.unique().count() as u64, 0];
+                for (here, there) in own.unique().filter_map(|(key, here)| Some((here, theirs.only(key)?))) {
+                    outbox.send(contigs.homes.bucket_of(here.centre()), &[here.0, there.0])?;
+                    counts[2] += 1;
+                }
+                Ok(counts)
+            })?;
+            Ok([0, 1, 2].map(|kind| counts.iter().map(|it| it[kind]).sum()))
+        })?;
+        Ok(Self { guides, kinship: Kinship(counts), shared })
+    }
+
+    /// Places all pieces of one of this node's homes. That can be done once.
+    pub fn place(&self, home: usize, pieces: &[Range<Position>]) -> Result<Vec<Option<Match>>> {
+        let mut kept = vec![Vec::new(); pieces.len()];
+        self.shared.buckets().drain(home, |words| {
+            for seed in <[u64; 2]>::read_all(words).map(|[here, there]| Shared { here: Site(here), there: Site(there) })
+            {
+                let piece = pieces.partition_point(|piece| piece.end <= seed.here.centre());
+                kept[piece].extend(seed.is_kept_by(&pieces[piece]).then_some(seed));
+            }
+            Ok(())
+        })?;
+        Ok(pieces.iter().zip(kept).map(|(piece, mut kept)| relative::place(piece, &mut kept, &self.guides)).collect())
+    }
+}

@@ -1,0 +1,205 @@
+//! Teams order made-up contigs as the reference does, and both get the truth.
+
+mod sample;
+
+use std::collections::BTreeMap;
+
+use thresh_chromosomes::{Genome, Given, Libraries, VisitBatch};
+use thresh_exchange::Team;
+use thresh_reads::{Batch, InputError, for_each_spelt_batch};
+use thresh_reference::Record;
+use thresh_reference::chromosomes::{self as reference, Chromosomes};
+use thresh_rules::Options;
+use thresh_rules::chromosomes::regions::Bounds;
+use thresh_rules::warning::Code;
+
+use crate::sample::{Sample, other_strand};
+
+/// With these, the samples here have several regions, and their backbones a sample of the contacts.
+const SMALL: Bounds = Bounds { region_ends: 30_000, backbone_contacts: 25_000 };
+
+fn genome(team: &Team, records: &[Record], batch_letters: usize) -> Genome {
+    let (file, mut batches) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
+    let text = records.iter().map(|(name, letters)| [b">", name.as_bytes(), b" more\n", letters, b"\n"].concat());
+    std::fs::write(&file, Vec::from_iter(text).concat()).unwrap();
+    let keep = |labels, batch| {
+        batches.push((labels, batch));
+        Ok::<_, InputError>(())
+    };
+    for_each_spelt_batch(file.path(), batch_letters, true, keep).unwrap();
+    let [first, end] = [0, 1].map(|end| (team.rank() + end) * batches.len() / team.size());
+    Genome::of_batches(team, (first..end).collect(), |index| Ok(batches[index].clone())).unwrap()
+}
+
+fn on_team(nodes: usize, pool_bytes: u64, contigs: &[Record], given: &reference::Given, bounds: Bounds) -> Chromosomes {
+    let shares = Team::run_with_pools(nodes, 2, pool_bytes, |team| {
+        let totals = |batches: &Vec<Batch>| {
+            batches.iter().map(Batch::summary).fold([0; 2], |[reads, bases], it| [reads + it.reads, bases + it.bases])
+        };
+        let scan = &|visit: &VisitBatch| {
+            let all =
+                given.libraries.iter().enumerate().flat_map(|(library, it)| it.iter().map(move |it| (library, it)));
+            let own = all.enumerate().skip(team.rank()).step_by(nodes).collect();
+            team.map(own, |(number, (library, batch))| visit(library, number, batch)).map(drop)
+        };
+        let libraries = Libraries { totals: given.libraries.iter().map(totals).collect(), scan };
+        let relative = given.relative.as_ref().map(|records| genome(team, records, 70_001 * nodes));
+        let given = Given { libraries, relative, bounds, options: &Options::DEFAULT, announce: &|_| () };
+        let contigs = genome(team, contigs, 1_000_000 / nodes.pow(3));
+        let (scaffolds, figures) = thresh_chromosomes::scaffold(team, &contigs, given).unwrap();
+        scaffolds.iter().flat_map(|it| &it.totals).for_each(|it| assert_eq!(it.found, it.expected, "{}", it.what));
+        (scaffolds.map(|it| it.texts(team).unwrap().map(|text| text.to_vec().unwrap())), figures)
+    });
+    assert!(shares.iter().all(|it| it.1 == shares[0].1));
+    let file = |file: usize| shares.iter().flat_map(|it| it.0.as_ref().unwrap()[file].clone()).collect();
+    Chromosomes { texts: shares[0].0.as_ref().map(|_| [0, 1, 2].map(file)), figures: shares[0].1.clone() }
+}
+
+/// Gives the result of the reference, once teams have made the same.
+fn ordered(sample: &Sample, libraries: Vec<Vec<Batch>>, relative: Option<Vec<Record>>, bounds: Bounds) -> Chromosomes {
+    let given = reference::Given { libraries, relative };
+    let expected = reference::scaffold(&sample.contigs, &given, bounds, &Options::DEFAULT);
+    for (nodes, pool_bytes) in [(1, u64::MAX), (2, 1 << 16), (5, u64::MAX)] {
+        let found = on_team(nodes, pool_bytes, &sample.contigs, &given, bounds);
+        assert_eq!(found.figures, expected.figures, "on {nodes} nodes");
+        assert!(found == expected, "the texts differ on {nodes} nodes");
+    }
+    expected
+}
+
+/// A line of AGP that is no gap: the contig, its bases, and whether it is reversed.
+type Component = (String, std::ops::Range<usize>, bool);
+
+/// Gives the components of each scaffold, once the AGP is seen to spell the FASTA and to use each base once.
+fn scaffolds(sample: &Sample, result: &Chromosomes) -> Vec<(String, Vec<Component>)> {
+    let [fasta, agp, _] = result.texts.as_ref().unwrap().each_ref().map(|it| str::from_utf8(it).unwrap());
+    let contigs = BTreeMap::from_iter(sample.contigs.iter().cloned());
+    let mut unused = BTreeMap::from_iter(contigs.iter().map(|(name, letters)| (name, vec![true; letters.len()])));
+    let lines = Vec::from_iter(agp.lines().skip(1).map(|line| Vec::from_iter(line.split('\t'))));
+    let (mut all, mut text) = (Vec::new(), Vec::new());
+    for lines in lines.chunk_by(|one, next| one[0] == next[0]) {
+        let (mut letters, mut components) = (Vec::new(), Vec::new());
+        for (part, line) in (1..).zip(lines) {
+            let number = |field: usize| line[field].parse::<usize>().unwrap();
+            assert_eq!((line.len(), number(1), number(3), line[4] == "W"), (9, letters.len() + 1, part, part % 2 == 1));
+            if line[4] == "W" {
+                let (name, bases, is_reversed) = (line[5].to_owned(), number(6) - 1..number(7), line[8] == "-");
+                assert!(unused.get_mut(&name).unwrap()[bases.clone()].iter_mut().all(std::mem::take));
+                let own = &contigs[&name][bases.clone()];
+                letters.extend(if is_reversed { other_strand(own) } else { own.to_vec() });
+                components.push((name, bases, is_reversed));
+            } else {
+                letters.resize(letters.len() + number(5), b'N');
+            }
+            assert_eq!(number(2), letters.len());
+        }
+        text.extend(
+            [format!(">{} LN:i:{}\n", lines[0][0], letters.len()).into_bytes(), letters, b"\n".into()].concat(),
+        );
+        all.push((lines[0][0].to_owned(), components));
+    }
+    assert!(text == fasta.as_bytes() && unused.values().flatten().all(|is_unused| !is_unused));
+    all
+}
+
+/// For each scaffold: its name, the one chromosome that it is, and whether it is reversed. Each must be wholly in order.
+fn whole_chromosomes(sample: &Sample, result: &Chromosomes) -> Vec<(String, usize, bool)> {
+    let locate = |(name, bases, is_reversed): &Component| {
+        let origins = &sample.origins[name];
+        let origin = &origins[usize::from((bases.start + bases.end) / 2 >= origins[0].bases.len())];
+        (origin.chromosome, origin.is_reversed != *is_reversed, origin.bases.start)
+    };
+    let whole = scaffolds(sample, result).into_iter().map(|(name, components)| {
+        let places = Vec::from_iter(components.iter().map(locate));
+        let (chromosome, is_reversed, _) = places[0];
+        assert!(places.iter().all(|it| (it.0, it.1) == (chromosome, is_reversed)), "{name}: {places:?}");
+        assert!(places.windows(2).all(|two| (two[0].2 > two[1].2) == is_reversed), "{name}: {places:?}");
+        (name, chromosome, is_reversed)
+    });
+    whole.collect()
+}
+
+fn usual_sample(seed: u64) -> Sample {
+    Sample::new(seed, &[900_000, 700_000, 500_000], 15_000..45_000)
+}
+
+fn doubts(result: &Chromosomes, kind: &str) -> Vec<Vec<String>> {
+    let lines = str::from_utf8(&result.texts.as_ref().unwrap()[2]).unwrap().lines().skip(1);
+    lines.map(|line| Vec::from_iter(line.split('\t').map(str::to_owned))).filter(|it| it[7].contains(kind)).collect()
+}
+
+#[test]
+fn hic_builds_the_chromosomes_in_one_region_or_in_several() {
+    for (seed, bounds) in [(1, Bounds::USUAL), (2, SMALL)] {
+        let mut sample = usual_sample(seed);
+        sample.mark_letters();
+        let libraries = vec![sample.hic(60_000), sample.hic(30_000)];
+        let result = ordered(&sample, libraries, None, bounds);
+        assert_eq!(bounds.regions(result.figures.depth()) > 3, bounds == SMALL);
+        let found = Vec::from_iter(whole_chromosomes(&sample, &result).into_iter().map(|it| (it.0, it.1)));
+        assert_eq!(found, [0, 1, 2].map(|number| (format!("ctg_scf{}", number + 1), number)));
+        assert_eq!((result.figures.totals.cuts, result.figures.warnings(&["a".into(), "b".into()], "").len()), (0, 0));
+    }
+}
+
+#[test]
+fn hic_cuts_a_misjoin_and_a_relative_only_names_and_turns_the_chromosomes() {
+    let mut sample = Sample::new(3, &[900_000, 700_000, 500_000], 60_000..140_000);
+    let ((misjoined, place), mut relative) = (sample.misjoin(), sample.relative(0.01));
+    let tail = relative[0].1.split_off(700_000);
+    relative[2].1.extend(tail);
+    relative[1].1 = other_strand(&relative[1].1);
+    let libraries = vec![sample.hic(80_000)];
+    let result = ordered(&sample, libraries, Some(relative), Bounds::USUAL);
+    let expected = [("chr1", 0, false), ("chr2", 1, true), ("chr3", 2, false)];
+    assert_eq!(whole_chromosomes(&sample, &result), expected.map(|it| (it.0.to_owned(), it.1, it.2)));
+    let cuts = doubts(&result, "cut");
+    assert!(cuts.len() == 2 && cuts.iter().all(|it| it[3] == misjoined), "{cuts:?}");
+    assert!(cuts.iter().any(|it| it[5].parse::<usize>().unwrap().abs_diff(place) < 2000), "{cuts:?}");
+    let unlike = doubts(&result, "unlike-relative");
+    assert!(!unlike.is_empty() && unlike.iter().all(|it| it[0] == "chr1" && it[2].parse::<usize>().unwrap() > 700_000));
+}
+
+#[test]
+fn a_relative_orders_the_contigs_and_lists_one_that_disagrees() {
+    let mut sample = usual_sample(4);
+    sample.mark_letters();
+    let relative = sample.relative(0.02);
+    let result = ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL);
+    assert_eq!(whole_chromosomes(&sample, &result), [0, 1, 2].map(|it| (format!("chr{}", it + 1), it, false)));
+    assert_eq!(doubts(&result, ""), Vec::<Vec<String>>::new());
+
+    let mut sample = Sample::new(5, &[2_500_000, 400_000], 100_000..2_000_000);
+    let ((misjoined, _), relative) = (sample.misjoin(), sample.relative(0.01));
+    let result = ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL);
+    assert!(!scaffolds(&sample, &result).is_empty());
+    assert_eq!(Vec::from_iter(doubts(&result, "unlike-relative").iter().map(|it| &it[3])), [&misjoined]);
+}
+
+#[test]
+fn evidence_that_is_no_use_gives_its_reason_and_no_chromosomes() {
+    let (mut sample, mut other) = (usual_sample(6), usual_sample(7));
+    let close = sample.relative(0.0);
+    let cases = [
+        (vec![other.hic(20_000)], Some(close), Code::UnusedHiC, "same sample"),
+        (vec![sample.pairs(20_000, 0.01, 200.0..500.0)], None, Code::UnusedHiC, "side by side"),
+        (vec![sample.pairs(20_000, 1.0, 1.0..2.0)], None, Code::UnusedHiC, "in step"),
+        (vec![sample.hic(150)], None, Code::FewContacts, "too few"),
+        (Vec::new(), Some(sample.relative(0.15)), Code::DistantRelative, "same species"),
+    ];
+    for (libraries, relative, code, words) in cases {
+        let result = ordered(&sample, libraries, relative, Bounds::USUAL);
+        let warnings = result.figures.warnings(&["a".into()], "b");
+        assert!(result.texts.is_none() && warnings.len() == 1, "{warnings:?}");
+        assert!(warnings[0].code == code && warnings[0].sentence.contains(words), "{warnings:?}");
+    }
+}
+
+#[test]
+fn a_library_that_is_no_use_changes_nothing_beside_a_good_one() {
+    let mut sample = usual_sample(8);
+    let (good, random) = (sample.hic(50_000), sample.pairs(50_000, 1.0, 1.0..2.0));
+    let alone = reference::Given { libraries: vec![good.clone()], relative: None };
+    let alone = reference::scaffold(&sample.contigs, &alone, Bounds::USUAL, &Options::DEFAULT);
+    assert!(alone.texts.is_some() && ordered(&sample, vec![random, good], None, Bounds::USUAL).texts == alone.texts);
+}

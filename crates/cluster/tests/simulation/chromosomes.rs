@@ -1,0 +1,97 @@
+//! Turns the job that a seed has drawn into one that orders contigs by Hi-C, by a relative or by both.
+
+use std::path::PathBuf;
+
+use thresh_cluster::{EvaluationSpec, Phase, SourceKind, Task};
+use thresh_reads::Batch;
+use thresh_reference::chromosomes::{Given, scaffold};
+use thresh_reference::{Reads, Record};
+use thresh_rules::Options;
+use thresh_rules::chromosomes::regions::Bounds;
+use thresh_rules::library::GivenAs;
+
+use crate::entropy::{one_in, pick};
+use crate::evaluation::write_fasta;
+use crate::lanes::draw_scaled_lane;
+use crate::workload::{Workload, bases, reverse_complement};
+
+pub const PHASES: [Phase; 3] = [Phase::named("load"), Phase::named("place"), Phase::named("order")];
+
+const CHROMOSOME: usize = 9000;
+const CONTIG: usize = 3000;
+const READ: usize = 80;
+/// The batches are so many times as large as those of other jobs, which have fewer reads.
+const SCALE: u64 = 20;
+
+/// Half of the jobs assemble the contigs, and the others are given them.
+pub fn order_instead(workload: &mut Workload) {
+    let (genome, spec) = ([(); 4].map(|()| bases(CHROMOSOME)), &mut workload.spec);
+    let contigs = Vec::from_iter(genome.iter().flat_map(|it| it.chunks(CONTIG)).map(|it| &it[40..]));
+    let (assembles, libraries) = (one_in(2), pick(&[0, 1, 1, 2]));
+    spec.options = Options { ks: vec![31], min_count: Some(1), trim: assembles, gfa: false, ..Options::DEFAULT };
+    spec.serve = false;
+
+    let mutate = |letters: &Vec<u8>| letters.iter().map(|&it| if one_in(150) { pick(b"ACGTN") } else { it }).collect();
+    let relative = (libraries == 0 || one_in(2)).then(|| named("chr", genome.iter().map(mutate)));
+    let mut given = Given { libraries: Vec::new(), relative };
+    workload.inputs.clear();
+    for number in 0..libraries {
+        let pairs = Vec::from_iter((0..900 / libraries).map(|_| draw_contact(&genome)));
+        let mut input = draw_scaled_lane(number, &pairs, true, spec, SCALE);
+        while input.declared.kind == SourceKind::Stream {
+            input = draw_scaled_lane(number, &pairs, true, spec, SCALE);
+        }
+        input.declared.pairing.given_as = GivenAs::HiC;
+        workload.inputs.push(input);
+        given.libraries.push(vec![Batch::from_pairs(pairs, true)]);
+    }
+    let mut paths = Vec::from_iter(given.relative.iter().map(|records| write_fasta("relative".into(), records)));
+    let genomes =
+        |assemblies: Vec<PathBuf>| EvaluationSpec { assemblies, batch_letters: pick(&[100, 700, 5000]), command: 0 };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    if assembles {
+        let pairs = Vec::from_iter((0..2200).map(|_| {
+            let (contig, len) = (pick(&contigs), fastrand::usize(220..280));
+            let insert = &contig[fastrand::usize(..=contig.len() - len)..][..len];
+            [insert[..READ].to_vec(), reverse_complement(insert)[..READ].to_vec()]
+        }));
+        workload.inputs.push(draw_scaled_lane(libraries, &pairs, true, spec, SCALE));
+        spec.task = if paths.is_empty() { Task::Assemble } else { Task::AssembleAlong(genomes(paths)) };
+        let mut reads = Reads::from_pairs(pairs);
+        reads.evidence = given;
+        workload.expected = pool.install(|| thresh_reference::assemble(&reads, &spec.options));
+    } else {
+        let mut contigs = Vec::from_iter(contigs.into_iter().map(spell));
+        fastrand::shuffle(&mut contigs);
+        let contigs = named("c", contigs.into_iter());
+        paths.insert(0, write_fasta("contigs".into(), &contigs));
+        spec.task = Task::Scaffold { genomes: genomes(paths), has_hic: libraries > 0 };
+        workload.expected.chromosomes = Some(pool.install(|| scaffold(&contigs, &given, Bounds::USUAL, &spec.options)));
+    }
+}
+
+fn named(stem: &str, sequences: impl Iterator<Item = Vec<u8>>) -> Vec<Record> {
+    (1..).zip(sequences).map(|(number, letters)| (format!("{stem}{number}"), letters)).collect()
+}
+
+/// Gives either strand of a contig, with a run in lower case and a letter that is no base.
+fn spell(contig: &[u8]) -> Vec<u8> {
+    let mut letters = if one_in(2) { reverse_complement(contig) } else { contig.to_vec() };
+    letters[fastrand::usize(..contig.len())] = pick(b"NRy");
+    letters[fastrand::usize(..contig.len() - 200)..][..200].make_ascii_lowercase();
+    letters
+}
+
+fn draw_contact(genome: &[Vec<u8>]) -> [Vec<u8>; 2] {
+    let (chromosome, distance) = (fastrand::usize(..genome.len()), (800.0 * 4_f64.powf(fastrand::f64())) as usize);
+    let first = fastrand::usize(..CHROMOSOME - READ - distance);
+    let second = if one_in(20) {
+        (fastrand::usize(..genome.len()), fastrand::usize(..CHROMOSOME - READ))
+    } else {
+        (chromosome, first + distance)
+    };
+    [(chromosome, first), second].map(|(chromosome, place)| {
+        let read = &genome[chromosome][place..place + READ];
+        if one_in(2) { reverse_complement(read) } else { read.to_vec() }
+    })
+}

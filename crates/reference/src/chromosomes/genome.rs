@@ -1,0 +1,55 @@
+//! Sequences end to end, and their seeds.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use thresh_dna::base_of;
+use thresh_rules::chromosomes::Position;
+use thresh_rules::chromosomes::seeds::{Seeding, Site};
+
+use crate::Record;
+
+pub(super) struct Genome {
+    pub letters: Vec<u8>,
+    /// The name and the positions of each sequence that has any letters.
+    pub sequences: Vec<(String, Range<Position>)>,
+}
+
+impl Genome {
+    pub fn new(records: &[Record]) -> Self {
+        let (mut letters, mut sequences) = (Vec::new(), Vec::new());
+        for (name, more) in records.iter().filter(|it| !it.1.is_empty()) {
+            sequences.push((name.clone(), letters.len() as u64..(letters.len() + more.len()) as u64));
+            letters.extend(more);
+        }
+        Self { letters, sequences }
+    }
+
+    pub fn sequence_at(&self, position: Position) -> usize {
+        self.sequences.partition_point(|it| it.1.end <= position)
+    }
+
+    /// The site of each seed that has just one, by its key.
+    pub fn unique_seeds(&self, seeding: Seeding) -> HashMap<u64, Site> {
+        let mut sites = HashMap::default();
+        for (_, Range { start, end }) in &self.sequences {
+            let mut first = *start;
+            for stretch in self.letters[*start as usize..*end as usize].split(|&letter| base_of(letter).is_none()) {
+                let mut words = vec![0_u64; stretch.len() + 1];
+                for (at, &letter) in stretch.iter().enumerate().rev() {
+                    words[at] = words[at + 1] << 2 | base_of(letter).map_or(0, u64::from);
+                }
+                seeding.for_each(
+                    0..stretch.len(),
+                    1,
+                    |at| words[at],
+                    |seed| {
+                        sites.entry(seed.key).and_modify(|site| *site = None).or_insert(Some(Site::of(seed, first)));
+                    },
+                );
+                first += stretch.len() as u64 + 1;
+            }
+        }
+        sites.into_iter().filter_map(|(key, site)| Some((key, site?))).collect()
+    }
+}

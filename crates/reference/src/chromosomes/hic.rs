@@ -1,0 +1,149 @@
+//! Places the Hi-C pairs, cuts the contigs, and puts the pieces in order.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+use thresh_reads::{Batch, PackedRead, Summary};
+use thresh_rules::chromosomes::contacts::{Hit, PairCounts, seeds_of_mate};
+use thresh_rules::chromosomes::figures::Figures;
+use thresh_rules::chromosomes::order::{Seat, Setting};
+use thresh_rules::chromosomes::pieces::{Depth, Piece, Profile, Spanning};
+use thresh_rules::chromosomes::regions::{Backbone, Bounds, GROWING_ROUNDS, Votes, order_region};
+use thresh_rules::chromosomes::seeds::{Seeding, Site};
+use thresh_rules::chromosomes::{Contact, Distances, Position};
+
+use super::genome::Genome;
+
+/// Gives the contacts of the libraries that can be used, and counts them in the figures.
+pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut Figures) -> Vec<Contact> {
+    if libraries.is_empty() {
+        return Vec::new();
+    }
+    let mut all = Summary::default();
+    libraries.iter().flatten().for_each(|batch| all.merge(&batch.summary()));
+    let seeding = Seeding::for_reads((all.bases / all.reads.max(1)) as usize);
+    let (sites, mut contacts) = (genome.unique_seeds(seeding), Vec::new());
+    let first_hit = |mate: PackedRead| {
+        let mut seeds = Vec::new();
+        mate.stretches().for_each(|it| seeds_of_mate(seeding, it, |at| mate.word(at), |seed| seeds.push(seed)));
+        seeds.iter().find_map(|&seed| Some(Hit::new(Site::of(seed, 0), *sites.get(&seed.key)?)))
+    };
+    for (library, batches) in libraries.iter().enumerate() {
+        let hits: Vec<_> = batches.par_iter().flat_map_iter(|it| it.pairs().map(|pair| pair.map(first_hit))).collect();
+        let mut counts = PairCounts { pairs: hits.len() as u64, ..PairCounts::default() };
+        let ligations = hits.into_iter().filter_map(|[first, second]| counts.add_placed([first?, second?]));
+        let mut ligations = Vec::from_iter(ligations.map(|it| (it.molecule(library), it)));
+        ligations.sort_unstable();
+        ligations.dedup_by_key(|it| it.0);
+        contacts.extend(ligations.iter().filter(|_| counts.verdict().is_ok()).map(|it| it.1.contact()));
+        figures.libraries.push(counts);
+    }
+    figures.contacts = contacts.len() as u64;
+    contacts
+}
+
+/// The positions of a piece, with its seat if it has one.
+type Seated = (Range<Position>, Option<Seat>);
+
+/// Gives all pieces, and the number of chromosomes.
+pub(super) fn order(genome: &Genome, contacts: &[Contact], depth: Depth, bounds: Bounds) -> (Vec<Seated>, usize) {
+    let (pieces, contacts) = cut(genome, contacts, depth);
+    let problem = Problem::new(&pieces, &contacts, depth, bounds);
+    let (regions, usable) = (bounds.regions(depth), || pieces.iter().map(|it| it.is_usable(depth).then_some(it)));
+    let mut labels = Vec::from_iter(usable().map(|piece| piece.map(|_| 0)));
+    if regions > 1 {
+        labels = usable().map(|piece| bounds.first_label(piece?)).collect();
+        (0..GROWING_ROUNDS).for_each(|_| problem.vote(&mut labels));
+        labels =
+            usable().zip(labels).map(|(piece, label)| Some(label.unwrap_or(piece?.ends.start) % regions)).collect();
+        labels = problem.order(&labels, true).0.into_iter().map(|it| Some(it?.1)).collect();
+        problem.vote(&mut labels);
+    }
+    let (seats, chromosomes) = problem.order(&labels, false);
+    (pieces.iter().zip(seats).map(|(piece, seat)| (piece.bases.clone(), seat.map(|it| it.0))).collect(), chromosomes)
+}
+
+/// Gives the pieces, and the contacts by their stretched positions.
+fn cut(genome: &Genome, contacts: &[Contact], depth: Depth) -> (Vec<Piece>, Vec<Contact>) {
+    let mut profiles = Vec::from_iter(genome.sequences.iter().map(|it| Profile::new(it.1.clone(), depth)));
+    for ends in contacts.iter().flat_map(|&[one, other]| [[one, other], [other, one]]) {
+        profiles[genome.sequence_at(ends[0])].add(ends);
+    }
+    let usual = profiles.iter_mut().map(Profile::sum).fold(Spanning::default(), Spanning::merge);
+    let firsts = Vec::from_iter(profiles.iter().scan(0, |ends, it| Some(std::mem::replace(ends, *ends + it.ends()))));
+    let pieces = profiles.iter().zip(&firsts).flat_map(|(profile, &first)| profile.pieces(first, usual));
+    let stretch = |position| {
+        let contig = genome.sequence_at(position);
+        firsts[contig] + profiles[contig].stretch(position)
+    };
+    (pieces.collect(), contacts.iter().map(|contact| contact.map(stretch)).collect())
+}
+
+struct Problem<'a> {
+    pieces: &'a [Piece],
+    /// The contacts between two usable pieces, with the numbers of those.
+    contacts: Vec<(Contact, [usize; 2])>,
+    inner: Distances,
+    depth: Depth,
+    bounds: Bounds,
+}
+
+impl<'a> Problem<'a> {
+    fn new(pieces: &'a [Piece], all: &[Contact], depth: Depth, bounds: Bounds) -> Self {
+        let (mut contacts, mut inner) = (Vec::new(), Distances::default());
+        pieces.iter().filter(|it| it.is_usable(depth)).for_each(|it| inner.add_sequence(it.weight()));
+        for &contact in all {
+            match contact.map(|end| pieces.partition_point(|it| it.ends.end <= end)) {
+                owners if owners.iter().any(|&it| !pieces[it].is_usable(depth)) => {}
+                [one, other] if one == other => inner.add_contact(contact[0].abs_diff(contact[1])),
+                owners => contacts.push((contact, owners)),
+            }
+        }
+        Self { pieces, contacts, inner, depth, bounds }
+    }
+
+    fn vote(&self, labels: &mut [Option<u64>]) {
+        let mut votes = Votes::default();
+        for [own, other] in self.contacts.iter().flat_map(|&(_, [one, other])| [[one, other], [other, one]]) {
+            labels[other].into_iter().for_each(|label| votes.add(own, label));
+        }
+        votes.settle(labels);
+    }
+
+    /// Takes the region of each piece. Gives its seat in a chromosome with its next region, and the number of chromosomes.
+    fn order(&self, regions: &[Option<u64>], is_rough: bool) -> (Vec<Option<(Seat, u64)>>, usize) {
+        let Self { pieces, depth, bounds, .. } = *self;
+        let of_region = |region| {
+            let members = Vec::from_iter((0..pieces.len()).filter(|&it| regions[it] == Some(region)));
+            let inside = self.contacts.iter().filter(|it| it.1.map(|piece| regions[piece]) == [Some(region); 2]);
+            let sample = bounds.of_region(inside.clone().count() as u64);
+            let setting = Setting { depth, inner: &self.inner, sampled: sample.share(), is_rough, goes_on: &|| true };
+            let contacts = inside.map(|it| it.0).filter(|&it| sample.has(it)).collect();
+            (order_region(&Vec::from_iter(members.iter().map(|&it| pieces[it].clone())), contacts, setting), members)
+        };
+        let (mut seats, mut scaffolds) = (vec![None; pieces.len()], Vec::new());
+        for ((own_seats, own), members) in (0..bounds.regions(depth)).into_par_iter().map(of_region).collect::<Vec<_>>()
+        {
+            members.into_iter().zip(own_seats).for_each(|(piece, seat)| seats[piece] = Some(seat));
+            scaffolds.extend(own);
+        }
+
+        let (backbone, sample) = (Backbone::new(scaffolds), bounds.of_backbone(depth));
+        let (mut between, mut inner) = (Vec::new(), self.inner.without_sequences());
+        for &(contact, owners) in &self.contacts {
+            let [Some(one), Some(other)] = owners.map(|piece| backbone.find(seats[piece]?)) else { continue };
+            let places = [one.place_of(&pieces[owners[0]], contact[0]), other.place_of(&pieces[owners[1]], contact[1])];
+            if backbone.is_beside(one, places[1]) {
+                inner.add_contact(places[0].abs_diff(places[1]));
+            } else if sample.has(places) {
+                between.push(places);
+            }
+        }
+        let chromosomes = backbone.order(between, inner, (sample, depth), &|| true);
+        let seats = pieces.iter().zip(seats).map(|(piece, seat)| {
+            let seat = chromosomes.seat(&backbone, piece, seat?)?;
+            Some((seat, chromosomes.region(piece, seat, bounds.regions(depth))))
+        });
+        (seats.collect(), chromosomes.count())
+    }
+}

@@ -1,0 +1,124 @@
+//! Orders contigs into chromosomes, as [`thresh_rules::chromosomes`] describes it, with all letters and contacts in memory.
+
+mod genome;
+mod hic;
+
+use thresh_reads::Batch;
+use thresh_rules::Options;
+use thresh_rules::agp::AGP_HEADER;
+use thresh_rules::chromosomes::figures::Figures;
+use thresh_rules::chromosomes::regions::Bounds;
+use thresh_rules::chromosomes::relative::{self, Guide, Kinship, Shared};
+use thresh_rules::chromosomes::scaffolds::{
+    Component, DOUBTS_HEADER, Evidence, GAP, Row, Section, Totals, Writer, complement,
+};
+use thresh_rules::chromosomes::seeds::Seeding;
+
+use self::genome::Genome;
+use crate::Record;
+
+/// What orders the contigs.
+#[derive(Clone, Default)]
+pub struct Given {
+    /// The batches of each library of Hi-C.
+    pub libraries: Vec<Vec<Batch>>,
+    /// The genome of a relative.
+    pub relative: Option<Vec<Record>>,
+}
+
+/// What every correct run on the same contigs and evidence produces.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chromosomes {
+    /// The bytes of `scaffolds.fa`, `scaffolds.agp` and `doubts.tsv`, unless no evidence could be used.
+    pub texts: Option<[Vec<u8>; 3]>,
+    /// What is reported.
+    pub figures: Figures,
+}
+
+/// Orders the contigs in the text of `contigs.fa`, if it has any, and anything is given to order them.
+pub(crate) fn of_contigs(fasta: &[u8], given: &Given, options: &Options) -> Option<Chromosomes> {
+    (!fasta.is_empty() && (!given.libraries.is_empty() || given.relative.is_some())).then(|| {
+        let lines = Vec::from_iter(str::from_utf8(fasta).expect("thresh has written it").lines());
+        let name = |header: &str| header[1..].split(' ').take(1).collect();
+        let contigs = Vec::from_iter(lines.chunks(2).map(|record| (name(record[0]), record[1].into())));
+        scaffold(&contigs, given, Bounds::USUAL, options)
+    })
+}
+
+/// Orders some contigs. Of the options, only the prefix counts.
+pub fn scaffold(contigs: &[Record], given: &Given, bounds: Bounds, options: &Options) -> Chromosomes {
+    let genome = Genome::new(contigs);
+    let mut figures = Figures { contig_bases: genome.letters.len() as u64, ..Figures::default() };
+    let contacts = hic::contacts(&genome, &given.libraries, &mut figures);
+    let relative = given.relative.as_ref().map(|records| Relative::compare(&genome, &Genome::new(records)));
+    figures.kinship = relative.as_ref().map(|it| it.kinship);
+    figures.ordered_by = figures.evidence();
+    let Some(evidence) = figures.ordered_by else { return Chromosomes { texts: None, figures } };
+
+    let relative = relative.filter(|it| it.kinship.is_close()).unwrap_or_default();
+    let (pieces, count) = match evidence {
+        Evidence::HiC => hic::order(&genome, &contacts, figures.depth(), bounds),
+        Evidence::Relative => (genome.sequences.iter().map(|it| (it.1.clone(), None)).collect(), relative.guides.len()),
+    };
+    let (mut chromosomes, mut unplaced) = (vec![Vec::new(); count], Vec::new());
+    for (bases, seat) in pieces {
+        let (name, contig) = genome.sequences[genome.sequence_at(bases.start)].clone();
+        let [first, end] =
+            [bases.start, bases.end].map(|it| relative.shared.partition_point(|seed| seed.here.centre() < it));
+        let mut kept = Vec::from_iter(relative.shared[first..end].iter().copied().filter(|it| it.is_kept_by(&bases)));
+        let in_relative = relative::place(&bases, &mut kept, &relative.guides);
+        let seat = if evidence == Evidence::HiC { seat } else { in_relative.map(|it| it.seat()) };
+        let list = seat.map_or(&mut unplaced, |seat| &mut chromosomes[seat.scaffold as usize]);
+        list.push(Component { name, contig, bases, seat, in_relative });
+    }
+    let laid = chromosomes.into_iter().map(Section::of_chromosome).chain([Section::of_unplaced(unplaced)]);
+    let (sections, rows): (Vec<Section>, Vec<Vec<Row>>) = laid.unzip();
+    let writer = Writer::new(options, evidence, &sections[..count], &relative.guides);
+    figures.note_scaffolds(&writer, &sections, count);
+    let (mut before, mut all_rows) = (Totals::default(), Vec::new());
+    for (section, rows) in sections.iter().zip(rows) {
+        all_rows.extend(rows.into_iter().map(|row| row.after(&before)));
+        before += section.totals;
+    }
+    Chromosomes { texts: Some(texts(&genome, &all_rows, &writer)), figures }
+}
+
+#[derive(Default)]
+struct Relative {
+    guides: Vec<Guide>,
+    /// In the order of their sites in the contigs.
+    shared: Vec<Shared>,
+    kinship: Kinship,
+}
+
+impl Relative {
+    fn compare(contigs: &Genome, relative: &Genome) -> Self {
+        let [own, theirs] = [contigs, relative].map(|genome| genome.unique_seeds(Seeding::for_relative()));
+        let mut shared =
+            Vec::from_iter(own.iter().filter_map(|(key, &here)| Some(Shared { here, there: *theirs.get(key)? })));
+        shared.sort_unstable();
+        let guides = relative.sequences.iter().cloned().map(|(name, bases)| Guide { name, bases });
+        let is_long = |it: &Guide| Guide::is_long_enough(it.bases.end - it.bases.start, relative.letters.len() as u64);
+        let kinship = Kinship([own.len(), theirs.len(), shared.len()].map(|it| it as u64));
+        Self { guides: guides.filter(is_long).collect(), shared, kinship }
+    }
+}
+
+fn texts(genome: &Genome, rows: &[Row], writer: &Writer) -> [Vec<u8>; 3] {
+    let (mut fasta, mut agp, mut doubts) = (Vec::new(), AGP_HEADER.to_vec(), DOUBTS_HEADER.to_vec());
+    for row in rows {
+        match row.rank {
+            0 => writer.write_header(&mut fasta, row),
+            _ => fasta.extend([b'N'; GAP as usize]),
+        }
+        let letters = &genome.letters[row.component.bases.start as usize..row.component.bases.end as usize];
+        match row.component.is_reversed() {
+            true => fasta.extend(letters.iter().rev().copied().map(complement)),
+            false => fasta.extend(letters),
+        }
+        fasta.extend(row.is_last().then_some(b'\n'));
+        writer.write_agp(&mut agp, row);
+        writer.write_doubts(&mut doubts, row);
+    }
+    [fasta, agp, doubts]
+}

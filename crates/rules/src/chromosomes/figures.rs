@@ -1,0 +1,121 @@
+//! What is reported of the chromosomes, and the warnings that follow from it.
+
+use serde::{Deserialize, Serialize};
+
+use super::contacts::PairCounts;
+use super::pieces::Depth;
+use super::relative::Kinship;
+use super::scaffolds::{Evidence, Section, Totals, Writer};
+use crate::warning::{Code, Warning};
+
+/// No more scaffolds than this are listed.
+const MOST_LISTED: usize = 200;
+/// A scaffold is listed, and is taken for a chromosome or an arm, if the longest is less than so many times as long.
+const LONGEST_RATIO: u64 = 20;
+/// Contacts are not used if there are fewer for each megabase.
+const LEAST_CONTACTS_PER_MB: u64 = 100;
+/// With fewer than this, chromosomes are likely to be in several scaffolds.
+const AMPLE_CONTACTS_PER_MB: u64 = 1500;
+
+/// What the evidence has shown and done.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Figures {
+    /// What has ordered the contigs, if anything could.
+    pub ordered_by: Option<Evidence>,
+    /// The bases in all contigs.
+    pub contig_bases: u64,
+    /// One for each library of Hi-C.
+    pub libraries: Vec<PairCounts>,
+    /// The distinct contacts of the libraries that could be used.
+    pub contacts: u64,
+    /// How close the relative is, if one was given.
+    pub kinship: Option<Kinship>,
+    /// What all scaffolds hold.
+    pub totals: Totals,
+    /// The long scaffolds, in the order of the file.
+    pub chromosomes: Vec<Listed>,
+}
+
+/// A long scaffold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Its name.
+    pub name: String,
+    /// The letters of all scaffolds before it.
+    pub letters_before: u64,
+    /// What it holds.
+    #[serde(flatten)]
+    pub totals: Totals,
+}
+
+impl Figures {
+    /// The size of the problem that Hi-C poses.
+    pub fn depth(&self) -> Depth {
+        Depth { bases: self.contig_bases, ends: 2 * self.contacts }
+    }
+
+    fn contacts_per_mb(&self) -> u64 {
+        self.depth().ends_in(500_000)
+    }
+
+    /// Whether the contacts are enough to be used.
+    pub fn has_contacts(&self) -> bool {
+        self.contacts_per_mb() >= LEAST_CONTACTS_PER_MB
+    }
+
+    /// Chooses the evidence, once the contacts and the kinship are known. A relative does not stand in for Hi-C that has failed,
+    /// since its structure would then pass for the sample's own.
+    pub fn evidence(&self) -> Option<Evidence> {
+        match self.libraries.is_empty() {
+            true => self.kinship.filter(|it| it.is_close()).map(|_| Evidence::Relative),
+            false => self.has_contacts().then_some(Evidence::HiC),
+        }
+    }
+
+    /// Takes the sections of the whole file, of which so many are chromosomes.
+    pub fn note_scaffolds(&mut self, writer: &Writer, sections: &[Section], chromosomes: usize) {
+        let longest = sections[..chromosomes].iter().map(|it| it.totals.letters).max().unwrap_or(0);
+        for (number, &Section { totals, .. }) in sections.iter().enumerate() {
+            if number < chromosomes && LONGEST_RATIO * totals.letters > longest && self.chromosomes.len() < MOST_LISTED
+            {
+                let name = writer.name(self.totals.scaffolds);
+                self.chromosomes.push(Listed { name, letters_before: self.totals.letters, totals });
+            }
+            self.totals += totals;
+        }
+    }
+
+    /// The bases of the contigs that are in the listed scaffolds.
+    pub fn placed_bases(&self) -> u64 {
+        self.chromosomes.iter().map(|it| it.totals.bases()).sum()
+    }
+
+    /// Says what could not be used. It takes what messages call each library, and the relative.
+    pub fn warnings(&self, libraries: &[String], relative: &str) -> Vec<Warning> {
+        let unused = self.libraries.iter().zip(libraries).filter_map(|(counts, name)| {
+            Some(
+                Code::UnusedHiC
+                    .saying(format!("the Hi-C library {name} is not used, since {}", counts.verdict().err()?)),
+            )
+        });
+        let (mut warnings, per_mb) = (Vec::from_iter(unused), self.contacts_per_mb());
+        if warnings.len() < self.libraries.len() && per_mb < AMPLE_CONTACTS_PER_MB {
+            let outcome = match self.has_contacts() {
+                true => "so chromosomes may be in several scaffolds, and short contigs in none",
+                false => "which are too few to build chromosomes",
+            };
+            warnings.push(Code::FewContacts.saying(format!(
+                "Hi-C gives only {per_mb} contacts for each megabase, {outcome}; {AMPLE_CONTACTS_PER_MB} or more are needed, so \
+                 sequence the library more deeply"
+            )));
+        }
+        warnings.extend(self.kinship.filter(|it| !it.is_close()).map(|kinship| {
+            Code::DistantRelative.saying(format!(
+                "the relative {relative} is not used, since it shares only {:.1}% of its k-mers with the contigs; give a genome of \
+                 the same species, or of one that differs in under 5% of its bases",
+                100.0 * kinship.shared()
+            ))
+        }));
+        warnings
+    }
+}

@@ -1,0 +1,200 @@
+//! The parts with their contacts, and the scaffolds that they are in at present.
+
+use std::ops::Range;
+
+use super::{Seat, Setting};
+use crate::chromosomes::Contact;
+use crate::chromosomes::decay::{BIT, Decay, Distances, Window};
+
+/// A part is on the right strand beyond doubt if turning it would lose so many bits.
+const SURE_BITS: i64 = 6;
+/// A join is weak if it has less than this share of the expected gain.
+const WEAK_RATIO: f64 = 0.4;
+
+/// A part, or a block of parts, on one strand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Oriented {
+    pub number: u32,
+    pub is_reversed: bool,
+}
+
+/// Turns a run of parts to its other strand.
+pub(super) fn reverse(run: &mut [Oriented]) {
+    run.reverse();
+    run.iter_mut().for_each(|it| it.is_reversed ^= true);
+}
+
+/// A contact as one of its two parts sees it. Places count from the start of each part.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Link {
+    pub here: u32,
+    pub other: u32,
+    pub there: u32,
+}
+
+/// Where a part lies at present.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Spot {
+    pub scaffold: u32,
+    /// The number of parts before it.
+    pub rank: u32,
+    /// The place of its first end, and 1 or -1 for the direction in which it runs from there.
+    pub origin: i64,
+    pub sign: i64,
+}
+
+impl Spot {
+    #[inline]
+    pub fn at(&self, within: u32) -> i64 {
+        self.origin + self.sign * i64::from(within)
+    }
+}
+
+pub(super) struct Scaffold {
+    pub parts: Vec<Oriented>,
+    /// The place at which each part begins, and then the length of all.
+    pub starts: Vec<i64>,
+}
+
+impl Scaffold {
+    pub fn len(&self) -> i64 {
+        self.starts[self.parts.len()]
+    }
+}
+
+pub(super) struct Layout<'a> {
+    pub setting: Setting<'a>,
+    lens: Vec<i64>,
+    /// The links of all parts, and where those of each begin.
+    links: Vec<Link>,
+    first_links: Vec<usize>,
+    pub scaffolds: Vec<Scaffold>,
+    pub spots: Vec<Spot>,
+    /// How often the scaffolds have been divided into blocks.
+    pub divisions: u64,
+}
+
+impl<'a> Layout<'a> {
+    /// Each part is a scaffold of its own.
+    pub fn new(parts: &[Range<u64>], mut contacts: Vec<Contact>, setting: Setting<'a>) -> Self {
+        let mut first_links = vec![0; parts.len() + 1];
+        for end in contacts.as_flattened_mut() {
+            let part = parts.partition_point(|part| part.end <= *end);
+            *end = (part as u64) << 32 | (*end - parts[part].start);
+            first_links[part] += 1;
+        }
+        (1..=parts.len()).for_each(|part| first_links[part] += first_links[part - 1]);
+        // All that is computed from the links of a part is a sum of integers, so their order is free.
+        let mut links = vec![Link::default(); 2 * contacts.len()];
+        for [here, there] in contacts.into_iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
+            let first = &mut first_links[(here >> 32) as usize];
+            *first -= 1;
+            links[*first] = Link { here: here as u32, other: (there >> 32) as u32, there: there as u32 };
+        }
+        let lens = parts.iter().map(|part| (part.end - part.start) as i64).collect();
+        let (scaffolds, spots) = (Vec::new(), vec![Spot::default(); parts.len()]);
+        let mut layout = Self { setting, lens, links, first_links, scaffolds, spots, divisions: 0 };
+        layout.settle((0..parts.len() as u32).map(|number| vec![Oriented { number, is_reversed: false }]));
+        layout
+    }
+
+    /// Replaces the scaffolds.
+    pub fn settle(&mut self, runs: impl IntoIterator<Item = Vec<Oriented>>) {
+        self.scaffolds.clear();
+        for parts in runs.into_iter().filter(|run| !run.is_empty()) {
+            let (scaffold, mut starts) = (self.scaffolds.len() as u32, Vec::with_capacity(parts.len() + 1));
+            starts.push(0);
+            for (rank, part) in parts.iter().enumerate() {
+                let (start, end) = (starts[rank], starts[rank] + self.lens[part.number as usize]);
+                let (origin, sign) = if part.is_reversed { (end - 1, -1) } else { (start, 1) };
+                self.spots[part.number as usize] = Spot { scaffold, rank: rank as u32, origin, sign };
+                starts.push(end);
+            }
+            self.scaffolds.push(Scaffold { parts, starts });
+        }
+    }
+
+    /// The contacts of a part, each as its place in this part's scaffold, the other part's spot, and its place in that scaffold.
+    #[inline]
+    pub fn contacts_of(&self, part: Oriented) -> impl Iterator<Item = (i64, &Spot, i64)> {
+        let number = part.number as usize;
+        let (own, links) = (self.spots[number], &self.links[self.first_links[number]..self.first_links[number + 1]]);
+        links.iter().map(move |link| {
+            let other = &self.spots[link.other as usize];
+            (own.at(link.here), other, other.at(link.there))
+        })
+    }
+
+    /// The length of the scaffold in which the middle of all lies, if they are sorted by length.
+    pub fn n50(&self) -> i64 {
+        let mut lens = Vec::from_iter(self.scaffolds.iter().map(Scaffold::len));
+        lens.sort_unstable();
+        let mut left = lens.iter().sum::<i64>() / 2;
+        let middle = lens.into_iter().find(|len| {
+            left -= len;
+            left < 0
+        });
+        middle.unwrap_or(0)
+    }
+
+    /// Measures the decay within the parts and between those of one scaffold.
+    pub fn decay(&self) -> Decay {
+        let mut between = Distances::default();
+        for (number, scaffold) in (0..).zip(&self.scaffolds).filter(|it| it.1.parts.len() > 1) {
+            between.add_area(scaffold.len() as u64, 1);
+            for &part in &scaffold.parts {
+                between.add_area(self.lens[part.number as usize] as u64, -1);
+                let inner =
+                    self.contacts_of(part).filter(|&(here, other, there)| other.scaffold == number && here < there);
+                inner.for_each(|(here, _, there)| between.add_contact((there - here) as u64));
+            }
+        }
+        let (len, Setting { depth, inner, sampled, .. }) = (self.lens.iter().sum::<i64>() as u64, self.setting);
+        let share = len as f64 / depth.ends as f64;
+        Decay::new([(inner, [share * sampled, share]), (&between, [1.0; 2])], len, self.nearest())
+    }
+
+    /// The gain of the contacts that span the start of each part of a scaffold.
+    pub fn strengths(&self, number: usize, window: Window) -> Vec<i64> {
+        let parts = &self.scaffolds[number].parts;
+        let mut strengths = vec![0; parts.len() + 1];
+        for (rank, &part) in parts.iter().enumerate().take(parts.len() - 1) {
+            for (here, other, there) in self.contacts_of(part) {
+                if other.scaffold as usize == number && here < there {
+                    let gain = window.gain(there - here);
+                    strengths[rank + 1] += gain;
+                    strengths[other.rank as usize + 1] -= gain;
+                }
+            }
+        }
+        (1..parts.len()).for_each(|rank| strengths[rank] += strengths[rank - 1]);
+        strengths[parts.len()] = 0;
+        strengths
+    }
+
+    pub fn seats(&self, window: Window, decay: &Decay) -> Vec<Seat> {
+        let mut seats = vec![Seat::default(); self.spots.len()];
+        for (number, scaffold @ Scaffold { parts, starts }) in self.scaffolds.iter().enumerate() {
+            let strengths = self.strengths(number, window);
+            let is_weak = |rank: usize| {
+                let expected = self.expected(decay, [starts[rank], scaffold.len() - starts[rank]], window);
+                (strengths[rank] as f64) < WEAK_RATIO * expected.gain
+            };
+            for (rank, &part) in parts.iter().enumerate() {
+                let inner = self.contacts_of(part).filter(|it| it.1.scaffold as usize == number);
+                let mirrored = |here: i64| starts[rank] + starts[rank + 1] - 1 - here;
+                let loss = |(here, _, there): (i64, _, i64)| {
+                    window.gain((here - there).abs()) - window.gain((mirrored(here) - there).abs())
+                };
+                seats[part.number as usize] = Seat {
+                    scaffold: number as u64,
+                    offset: starts[rank] as u64,
+                    is_reversed: part.is_reversed,
+                    is_strand_doubtful: parts.len() > 1 && inner.map(loss).sum::<i64>() < SURE_BITS * BIT,
+                    weak_joins: if part.is_reversed { [rank + 1, rank] } else { [rank, rank + 1] }.map(is_weak),
+                };
+            }
+        }
+        seats
+    }
+}

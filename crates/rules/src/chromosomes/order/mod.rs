@@ -1,0 +1,172 @@
+//! Orders and orients a bounded number of *parts* by their contacts, in one thread's memory. Parts are the pieces of a region,
+//! or the scaffolds that all regions have made.
+//!
+//! The best order is the one in which the contacts have the greatest [gain](Window::gain). It is approached in rounds, within
+//! a window that grows for as long as contacts at its width stand well above chance. Each round does three things.
+//!
+//! 1. It cuts the weak joins, and joins the ends that prefer each other (`joins`).
+//! 2. It moves blocks of all sizes, down to single parts, to where their contacts point (`moves`).
+//! 3. It reverses and swaps neighbouring blocks (`turns`).
+//!
+//! The number of chromosomes is not needed: a join is made only if it has a fair share of the contacts of a true one, on
+//! top of what the ends of two chromosomes may have.
+
+mod joins;
+mod layout;
+mod moves;
+mod turns;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use self::layout::Layout;
+use super::Contact;
+use super::decay::{Decay, Distances, Window};
+use super::pieces::Depth;
+
+/// About the most memory that [`order`] takes for each contact.
+pub const BYTES_PER_CONTACT: usize = 80;
+/// The same for each part.
+pub const BYTES_PER_PART: usize = 400;
+
+/// Contacts grow hardly more frequent below so many bases.
+const NEAREST_BASES: u64 = 1500;
+/// About a hundred contacts span a true join within a window of so many ends.
+const FIRST_WINDOW_ENDS: f64 = 3000.0;
+/// The window grows no further once it is so many times as wide, and so many rounds are then left.
+const MOST_GROWTH: i64 = 8;
+const LAST_ROUNDS: usize = 3;
+/// A scaffold with fewer ends is not joined to others, but waits to be moved into one.
+const LEAST_JOINED_ENDS: f64 = 100.0;
+/// A join needs this share of the gain of a true one, on top of what telomeres may have.
+const LEAST_RATIO: f64 = 0.15;
+/// Those may touch so many times as often as they would if all contacts were random.
+const TELOMERE_RATIO: f64 = 2.0;
+
+/// What is known of all contacts, of which one problem has some.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    /// The size of the genome, and the number of its contacts.
+    pub depth: Depth,
+    /// The distances within all parts of the genome.
+    pub inner: &'a Distances,
+    /// The share of the contacts between its parts that the problem has been given.
+    pub sampled: f64,
+    /// Whether only the joins are made, which is much faster.
+    pub is_rough: bool,
+    /// Is asked now and then. Once it says no, the work ends soon, and its result means nothing.
+    pub goes_on: &'a dyn Fn() -> bool,
+}
+
+/// Where a part lies in a scaffold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The name or the number of the scaffold.
+    pub scaffold: u64,
+    /// The length of the parts before it.
+    pub offset: u64,
+    /// Whether the scaffold has its other strand.
+    pub is_reversed: bool,
+    /// Whether the other strand would explain its contacts nearly as well.
+    pub is_strand_doubtful: bool,
+    /// Whether few contacts support the join at its first end, and that at its last.
+    pub weak_joins: [bool; 2],
+}
+
+impl Seat {
+    /// The place in the scaffold of one that lies so far into a part of this length.
+    #[inline]
+    pub fn place_of(self, len: u64, within: u64) -> u64 {
+        self.offset + if self.is_reversed { len - 1 - within } else { within }
+    }
+
+    /// The seat of a part of this length, once its scaffold of `outer_len` has been given the `outer` seat in another.
+    pub fn within(self, len: u64, outer: Self, outer_len: u64) -> Self {
+        let around = [self.offset, outer_len - self.offset - len];
+        let is_weak = |end: usize| {
+            let side = end ^ usize::from(self.is_reversed);
+            if around[side] == 0 { outer.weak_joins[side] } else { self.weak_joins[end] }
+        };
+        Self {
+            scaffold: outer.scaffold,
+            offset: outer.offset + around[usize::from(outer.is_reversed)],
+            is_reversed: self.is_reversed ^ outer.is_reversed,
+            is_strand_doubtful: self.is_strand_doubtful || outer.is_strand_doubtful,
+            weak_joins: [0, 1].map(is_weak),
+        }
+    }
+}
+
+/// Gives the seat of each part, in scaffolds that are numbered from 0. The parts are ascending ranges of the positions that the
+/// contacts have, and the order of the contacts changes nothing.
+pub fn order(parts: &[Range<u64>], contacts: Vec<Contact>, setting: Setting) -> Vec<Seat> {
+    let mut layout = Layout::new(parts, contacts, setting);
+    let typical = layout.n50();
+    let ends_for = |contacts: f64| (contacts / setting.sampled) as i64;
+    let narrowest = setting.depth.ends_in(30_000).max(1) as i64;
+    let mut width = ends_for(FIRST_WINDOW_ENDS).min(8 * typical).max(narrowest);
+    let (least, mut decay) = (ends_for(LEAST_JOINED_ENDS).min(typical / 2), layout.decay());
+    while width > narrowest && !layout.stands_out(&decay, width) {
+        width = width * 2 / 3;
+    }
+    let (first_width, mut rounds_left) = (width, if setting.is_rough { 1 } else { LAST_ROUNDS });
+    while rounds_left > 0 && (setting.goes_on)() {
+        layout.rejoin(width, least);
+        decay = layout.decay();
+        let longest = layout.n50();
+        let sizes = std::iter::successors(Some(longest / 2), |size| Some(size / 3));
+        for size in sizes.take_while(|&size| size > typical * 3 / 2 && !setting.is_rough && (setting.goes_on)()) {
+            let window = layout.window(width.min(first_width.max(4 * size)));
+            layout.move_blocks(size, window, &decay);
+            layout.turn_blocks(size, window);
+        }
+        let window = layout.window(width.min(4 * first_width));
+        layout.move_blocks(0, window, &decay);
+        if !setting.is_rough {
+            layout.turn_blocks(0, window);
+        }
+        match layout.stands_out(&decay, 3 * width) && width < (4 * longest).min(MOST_GROWTH * first_width) {
+            true => width *= 3,
+            false => rounds_left -= 1,
+        }
+    }
+    layout.rejoin(width, least);
+    let window = layout.window(width.min(4 * first_width));
+    if !setting.is_rough {
+        layout.turn_blocks(0, window);
+    }
+    layout.seats(window, &layout.decay())
+}
+
+impl Layout<'_> {
+    fn nearest(&self) -> u64 {
+        self.setting.depth.ends_in(NEAREST_BASES).max(1)
+    }
+
+    fn window(&self, width: i64) -> Window {
+        Window::new(width.max(1), self.nearest() as i64)
+    }
+
+    /// The rate of contacts that the ends of two chromosomes may have, since telomeres attract each other. If all contacts were
+    /// random, the rate would be one in the number of ends.
+    fn telomere_rate(&self) -> f64 {
+        TELOMERE_RATIO * self.setting.sampled / self.setting.depth.ends as f64
+    }
+
+    fn stands_out(&self, decay: &Decay, distance: i64) -> bool {
+        decay.at(distance) > self.telomere_rate()
+    }
+
+    /// The gain of a true join between sequences of these lengths, and the least for which one is made.
+    fn expected(&self, decay: &Decay, lens: [i64; 2], window: Window) -> Expected {
+        let [gain, at_rate_of_one] = decay.across(lens, window);
+        Expected { gain, least: LEAST_RATIO * gain + self.telomere_rate() * at_rate_of_one }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Expected {
+    gain: f64,
+    least: f64,
+}

@@ -1,0 +1,153 @@
+//! Places a contig in the genome of a relative, by the [seeds](super::seeds) that each of the two genomes has once.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::mix;
+
+use super::Position;
+use super::regions::MOST_SCAFFOLDS;
+use super::seeds::{Seeding, Site};
+
+/// The hits of a longer piece are thinned, so that they are no more than those of one of this length.
+const THINNED_FROM_BASES: u64 = 1 << 20;
+/// The hits of a run are less than so many bases apart in the relative, plus a tenth of the piece's length.
+const LONGEST_GAP: u64 = 20_000;
+/// A run with so many bases in its hits places a piece, even if another has nearly as many.
+const DECISIVE_BASES: u64 = 5_000;
+/// A second run shows a piece to disagree with the relative if it is longer than a transposon.
+const LEAST_DISAGREEING_BASES: u64 = 20_000;
+/// A relative is too distant if it has fewer of a hundred seeds.
+const LEAST_SHARED_PERCENT: u64 = 3;
+
+/// A sequence of the relative that is long enough for contigs to be ordered along it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guide {
+    /// Its name.
+    pub name: String,
+    /// Its positions in the relative.
+    pub bases: Range<Position>,
+}
+
+impl Guide {
+    /// Whether a sequence of this length is one, in a relative of so many bases.
+    pub fn is_long_enough(len: u64, all_bases: u64) -> bool {
+        len > 0 && len * MOST_SCAFFOLDS >= all_bases
+    }
+}
+
+/// The numbers of the seeds that the contigs have once, that the relative has once, and that both have once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kinship(pub [u64; 3]);
+
+impl Kinship {
+    /// Whether enough seeds are shared for any contig to be placed.
+    pub fn is_close(self) -> bool {
+        let [own, theirs, shared] = self.0;
+        shared > 0 && 100 * shared >= LEAST_SHARED_PERCENT * own.min(theirs)
+    }
+
+    /// The share of the seeds of the smaller genome that the other has too.
+    pub fn shared(self) -> f64 {
+        self.0[2] as f64 / self.0[0].min(self.0[1]).max(1) as f64
+    }
+}
+
+/// A seed that the contigs and the relative have once each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shared {
+    /// Its site in the contigs.
+    pub here: Site,
+    /// That in the relative.
+    pub there: Site,
+}
+
+impl Shared {
+    /// Whether it counts for the piece with these positions.
+    #[inline]
+    pub fn is_kept_by(self, piece: &Range<Position>) -> bool {
+        let one_in = thinning(piece);
+        one_in == 1 || mix(self.here.0).is_multiple_of(one_in)
+    }
+}
+
+fn thinning(piece: &Range<Position>) -> u64 {
+    (piece.end - piece.start).div_ceil(THINNED_FROM_BASES).max(1)
+}
+
+/// Where a piece lies in the relative.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Match {
+    /// The number of the guide.
+    pub guide: usize,
+    /// The position of the middle hit of its best run.
+    pub middle: Position,
+    /// Whether the relative has its other strand.
+    pub is_reversed: bool,
+    /// Whether a long stretch of it lies elsewhere, or on the other strand.
+    pub disagrees: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Hit {
+    guide: usize,
+    is_reversed: bool,
+    there: Position,
+    here: Position,
+    /// Its bases that the hit before it in the piece does not cover.
+    bases: u64,
+}
+
+/// Hits that follow each other on one strand of a guide.
+struct Run<'a> {
+    hits: &'a [Hit],
+    bases: u64,
+}
+
+impl Run<'_> {
+    fn middle(&self) -> Hit {
+        self.hits[self.hits.len() / 2]
+    }
+
+    /// About how many bases of the piece it covers. A few stray hits change nothing.
+    fn span(&self) -> u64 {
+        let [first, last] = [1, 3].map(|quarters| self.hits[self.hits.len() * quarters / 4].here);
+        1 + 2 * first.abs_diff(last)
+    }
+}
+
+/// Places a piece by the seeds that it keeps. It goes where its heaviest run lies, if that has two hits that do not overlap, and
+/// twice the bases of any run elsewhere.
+pub fn place(piece: &Range<Position>, shared: &mut [Shared], guides: &[Guide]) -> Option<Match> {
+    let (k, len, mut covered) = (Seeding::for_relative().k as u64, piece.end - piece.start, 0);
+    shared.sort_unstable();
+    let mut hits = Vec::from_iter(shared.iter().filter_map(|&Shared { here, there }| {
+        let guide = guides.partition_point(|guide| guide.bases.end <= there.centre());
+        guides.get(guide).filter(|guide| guide.bases.contains(&there.centre()))?;
+        let bases = k.min(here.centre() + k - std::mem::replace(&mut covered, here.centre() + k));
+        let is_reversed = here.is_reversed() != there.is_reversed();
+        Some(Hit { guide, is_reversed, there: there.centre(), here: here.centre(), bases })
+    }));
+    hits.sort_unstable();
+    let gap = LONGEST_GAP + len / 10;
+    let follows = |one: &Hit, next: &Hit| {
+        (one.guide, one.is_reversed) == (next.guide, next.is_reversed) && next.there - one.there < gap
+    };
+    let mut runs =
+        Vec::from_iter(hits.chunk_by(follows).map(|hits| Run { hits, bases: hits.iter().map(|it| it.bases).sum() }));
+    runs.sort_by_key(|run| Reverse(run.bases));
+    let (best, others) = runs.split_first()?;
+    let Hit { guide, is_reversed, there: middle, .. } = best.middle();
+    let is_elsewhere = |run: &&Run| run.middle().guide != guide || run.middle().there.abs_diff(middle) > 3 * len + gap;
+    let rival = others.iter().find(is_elsewhere).map_or(0, |run| run.bases);
+    let is_clear = best.bases >= 2 * rival || best.bases >= DECISIVE_BASES;
+    // The stray hits in a homoeologue make runs too, but sparse ones.
+    let disagrees =
+        others.iter().filter(|run| is_elsewhere(run) || run.middle().is_reversed != is_reversed).any(|run| {
+            run.span() >= LEAST_DISAGREEING_BASES
+                && run.bases >= 10 * k
+                && 3 * run.bases * best.span() >= best.bases * run.span()
+        });
+    (best.bases >= 2 * k && is_clear).then_some(Match { guide, middle, is_reversed, disagrees })
+}

@@ -1,0 +1,353 @@
+//! The text of `scaffolds.fa`, `scaffolds.agp` and `doubts.tsv`, once the pieces have been put in order.
+//!
+//! The chromosomes come first: those of Hi-C from the longest on, and those of a relative in its order. Each other piece follows
+//! as a scaffold of its own, in the order of the contigs. Pieces of one contig that have come to lie as they did there are one again.
+//! Each base of each contig is in exactly one scaffold.
+
+use std::collections::BTreeMap;
+use std::ops::{AddAssign, Range};
+
+use serde::{Deserialize, Serialize};
+
+use super::Position;
+use super::order::Seat;
+use super::relative::{Guide, Match};
+use crate::Options;
+use crate::format::{Names, write_number};
+
+/// The length of every gap. AGP asks for this one if the true length is unknown.
+pub const GAP: u64 = 100;
+/// The first line of `doubts.tsv`.
+pub const DOUBTS_HEADER: &[u8] = b"scaffold\tstart\tend\tcontig\tcontig_start\tcontig_end\tstrand\tdoubts\n";
+
+/// What has ordered the contigs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Evidence {
+    /// The sample's own contacts.
+    HiC,
+    /// The genome of a relative.
+    Relative,
+}
+
+/// A piece on its way into a scaffold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Component {
+    /// The name of its contig.
+    pub name: String,
+    /// The positions of that contig.
+    pub contig: Range<Position>,
+    /// Its own.
+    pub bases: Range<Position>,
+    /// Its chromosome, if it has one. Of the offsets, only the order matters.
+    pub seat: Option<Seat>,
+    /// Where it lies in the relative, if that is known.
+    pub in_relative: Option<Match>,
+}
+
+impl Component {
+    /// The number of its bases.
+    #[expect(clippy::len_without_is_empty, reason = "a piece is never empty")]
+    pub fn len(&self) -> u64 {
+        self.bases.end - self.bases.start
+    }
+
+    /// Whether its scaffold has its other strand.
+    pub fn is_reversed(&self) -> bool {
+        self.seat.is_some_and(|seat| seat.is_reversed)
+    }
+
+    /// Takes in the next component of its scaffold, if the two lie as they did in one contig.
+    fn absorb(&mut self, next: &Self) -> bool {
+        let is_reversed = self.is_reversed();
+        let [first, second] = if is_reversed { [&next.bases, &self.bases] } else { [&self.bases, &next.bases] };
+        if self.contig != next.contig || is_reversed != next.is_reversed() || first.end != second.start {
+            return false;
+        }
+        self.bases = first.start..second.end;
+        if let (Some(seat), Some(next)) = (&mut self.seat, next.seat) {
+            seat.is_strand_doubtful &= next.is_strand_doubtful;
+            seat.weak_joins[usize::from(!is_reversed)] = next.weak_joins[usize::from(!is_reversed)];
+        }
+        true
+    }
+}
+
+impl Match {
+    /// The seat that it gives a piece, where the relative is the evidence.
+    pub fn seat(self) -> Seat {
+        Seat { scaffold: self.guide as u64, offset: self.middle, is_reversed: self.is_reversed, ..Seat::default() }
+    }
+}
+
+/// A component in its place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// What it holds.
+    pub component: Component,
+    /// The number of its scaffold in its [`Section`], or in the file.
+    pub scaffold: u64,
+    /// The letters of the scaffolds before that one, in the section or in the file.
+    pub letters_before: u64,
+    /// The letters of its scaffold.
+    pub scaffold_len: u64,
+    /// The number of components before it in the scaffold.
+    pub rank: u64,
+    /// The letters before it there.
+    pub start: u64,
+    /// Whether it disagrees with the relative.
+    pub disagrees: bool,
+}
+
+impl Row {
+    /// Its letters among those of all scaffolds.
+    pub fn letters(&self) -> Range<u64> {
+        let first = self.letters_before + self.start;
+        first..first + self.component.len()
+    }
+
+    /// Whether it ends its scaffold.
+    pub fn is_last(&self) -> bool {
+        self.start + self.component.len() == self.scaffold_len
+    }
+
+    /// Counts from the start of the file, given the totals of all sections before its own.
+    pub fn after(self, before: &Totals) -> Self {
+        Self {
+            scaffold: before.scaffolds + self.scaffold,
+            letters_before: before.letters + self.letters_before,
+            ..self
+        }
+    }
+
+    /// Whether the join before it is weak, and the one after it.
+    fn weak_joins(&self) -> [bool; 2] {
+        let Seat { weak_joins, is_reversed, .. } = self.component.seat.unwrap_or_default();
+        let [before, after] = [is_reversed, !is_reversed].map(|end| weak_joins[usize::from(end)]);
+        [before && self.rank > 0, after && !self.is_last()]
+    }
+
+    fn doubts(&self) -> impl Iterator<Item = &'static str> {
+        let (Component { contig, bases, seat, .. }, [before, after]) = (&self.component, self.weak_joins());
+        let doubts = [
+            (contig != bases, "cut"),
+            (before, "weak-join-before"),
+            (after, "weak-join-after"),
+            (seat.is_some_and(|it| it.is_strand_doubtful), "strand"),
+            (self.disagrees, "unlike-relative"),
+        ];
+        doubts.into_iter().filter(|it| it.0).map(|it| it.1)
+    }
+}
+
+/// What some scaffolds hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Their number.
+    pub scaffolds: u64,
+    /// Their letters, with those of the gaps.
+    pub letters: u64,
+    /// The joins in them, each of which has a gap.
+    pub joins: u64,
+    /// Those of them that few contacts support.
+    pub weak_joins: u64,
+    /// The cuts in contigs.
+    pub cuts: u64,
+    /// The components that disagree with the relative.
+    pub unlike_relative: u64,
+}
+
+impl Totals {
+    /// The bases of contigs in them.
+    pub fn bases(&self) -> u64 {
+        self.letters - GAP * self.joins
+    }
+
+    fn count(&mut self, row: &Row) {
+        self.scaffolds += u64::from(row.rank == 0);
+        self.letters += row.component.len() + if row.rank == 0 { 0 } else { GAP };
+        self.joins += u64::from(row.rank > 0);
+        self.weak_joins += u64::from(row.weak_joins()[0]);
+        self.cuts += u64::from(row.component.bases.start != row.component.contig.start);
+        self.unlike_relative += u64::from(row.disagrees);
+    }
+}
+
+impl AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.scaffolds += other.scaffolds;
+        self.letters += other.letters;
+        self.joins += other.joins;
+        self.weak_joins += other.weak_joins;
+        self.cuts += other.cuts;
+        self.unlike_relative += other.unlike_relative;
+    }
+}
+
+/// What is known of a chromosome, or of the unplaced pieces of some consecutive contigs, without their rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    /// What it holds.
+    pub totals: Totals,
+    /// The guide in which most of a chromosome lies, and the bases that lie there.
+    pub guide: Option<(usize, u64)>,
+}
+
+impl Section {
+    /// Lays out one chromosome, on the strand on which most of it lies in the relative.
+    pub fn of_chromosome(mut components: Vec<Component>) -> (Self, Vec<Row>) {
+        components.sort_unstable_by_key(|it| (it.seat.map(|seat| seat.offset), it.bases.start));
+        let mut strands = BTreeMap::<usize, [u64; 2]>::new();
+        for (component, found) in components.iter().filter_map(|it| Some((it, it.in_relative?))) {
+            strands.entry(found.guide).or_default()[usize::from(found.is_reversed != component.is_reversed())] +=
+                component.len();
+        }
+        let most = strands.into_iter().max_by_key(|(_, bases)| bases[0] + bases[1]);
+        if most.is_some_and(|(_, [same, other])| other > same) {
+            components.reverse();
+            components.iter_mut().flat_map(|it| &mut it.seat).for_each(|seat| seat.is_reversed ^= true);
+        }
+        let guide = most.map(|(guide, bases)| (guide, bases[0] + bases[1]));
+        let (mut rows, mut start) = (Vec::<Row>::new(), 0);
+        for component in components {
+            let (len, is_astray) = (component.len(), |it: Match| guide.is_some_and(|guide| guide.0 != it.guide));
+            let disagrees = component.in_relative.is_some_and(|it| it.disagrees || is_astray(it));
+            if let Some(last) = rows.last_mut()
+                && last.component.absorb(&component)
+            {
+                last.disagrees |= disagrees;
+            } else {
+                let rank = rows.len() as u64;
+                start += if rank == 0 { 0 } else { GAP };
+                rows.push(Row { component, scaffold: 0, letters_before: 0, scaffold_len: 0, rank, start, disagrees });
+            }
+            start += len;
+        }
+        let mut totals = Totals::default();
+        for row in &mut rows {
+            row.scaffold_len = start;
+            totals.count(row);
+        }
+        (Self { totals, guide }, rows)
+    }
+
+    /// Lays out unplaced components, which are in the order of their positions.
+    pub fn of_unplaced(mut components: Vec<Component>) -> (Self, Vec<Row>) {
+        components.dedup_by(|next, last| last.absorb(next));
+        let mut totals = Totals::default();
+        let rows = components.into_iter().map(|component| {
+            let (Totals { scaffolds: scaffold, letters: letters_before, .. }, scaffold_len) = (totals, component.len());
+            let row = Row { component, scaffold, letters_before, scaffold_len, rank: 0, start: 0, disagrees: false };
+            totals.count(&row);
+            row
+        });
+        let rows = rows.collect();
+        (Self { totals, guide: None }, rows)
+    }
+}
+
+/// Names the scaffolds, and writes the lines about them.
+pub struct Writer {
+    evidence: Evidence,
+    numbered: Names,
+    /// The scaffolds that are named after a guide, by their numbers.
+    named: BTreeMap<u64, String>,
+}
+
+impl Writer {
+    /// Each guide gives its name to the chromosome that has the most bases in it, if those are a quarter of that chromosome's.
+    pub fn new(options: &Options, evidence: Evidence, chromosomes: &[Section], guides: &[Guide]) -> Self {
+        let mut heirs = BTreeMap::new();
+        for (number, section) in (0..).zip(chromosomes.iter().filter(|it| it.totals.scaffolds > 0)) {
+            if let Some((guide, bases)) = section.guide.filter(|it| 4 * it.1 >= section.totals.bases()) {
+                let heir = heirs.entry(guide).or_insert((0, 0));
+                *heir = (bases, number).max(*heir);
+            }
+        }
+        // A relative that thresh has assembled may have the names of these contigs or scaffolds.
+        let name = |guide: &str| {
+            let rest = guide.strip_prefix(&*options.prefix).map(|rest| rest.strip_prefix("_scf").unwrap_or(rest));
+            let may_clash = rest.is_some_and(|rest| rest.trim_end_matches("_like").parse::<u64>().is_ok());
+            format!("{guide}{}", if may_clash { "_like" } else { "" })
+        };
+        let named = heirs.into_iter().map(|(guide, (_, number))| (number, name(&guides[guide].name))).collect();
+        Self { evidence, numbered: Names::of_scaffolds(options), named }
+    }
+
+    /// The name of the scaffold with this number.
+    pub fn name(&self, scaffold: u64) -> String {
+        let mut name = Vec::new();
+        self.write_name(&mut name, scaffold);
+        String::from_utf8_lossy(&name).into_owned()
+    }
+
+    fn write_name(&self, out: &mut Vec<u8>, scaffold: u64) {
+        match self.named.get(&scaffold) {
+            Some(name) => out.extend_from_slice(name.as_bytes()),
+            None => self.numbered.write(out, b"", scaffold),
+        }
+    }
+
+    /// Appends the line of FASTA that begins the scaffold of a row. Its letters follow on one line.
+    pub fn write_header(&self, out: &mut Vec<u8>, row: &Row) {
+        out.push(b'>');
+        self.write_name(out, row.scaffold);
+        write_number(out, b" LN:i:", row.scaffold_len);
+        out.push(b'\n');
+    }
+
+    /// Appends the line of `scaffolds.sizes`, if the row begins a scaffold.
+    pub fn write_size(&self, out: &mut Vec<u8>, row: &Row) {
+        if row.rank == 0 {
+            self.write_name(out, row.scaffold);
+            write_number(out, b"\t", row.scaffold_len);
+            out.push(b'\n');
+        }
+    }
+
+    /// Appends a row's line of AGP, after that of the gap before it.
+    pub fn write_agp(&self, out: &mut Vec<u8>, row: &Row) {
+        if row.rank > 0 {
+            self.write_place(out, row.scaffold, row.start - GAP..row.start);
+            write_number(out, b"\t", 2 * row.rank);
+            write_number(out, b"\tU\t", GAP);
+            out.extend_from_slice(match self.evidence {
+                Evidence::HiC => b"\tscaffold\tyes\tproximity_ligation\n",
+                Evidence::Relative => b"\tscaffold\tyes\talign_genus\n",
+            });
+        }
+        self.write_place(out, row.scaffold, row.start..row.start + row.component.len());
+        write_number(out, b"\t", 2 * row.rank + 1);
+        out.extend_from_slice(b"\tW");
+        write_component(out, &row.component);
+        out.push(b'\n');
+    }
+
+    /// Appends its line of `doubts.tsv`, if it has one.
+    pub fn write_doubts(&self, out: &mut Vec<u8>, row: &Row) {
+        let doubts = Vec::from_iter(row.doubts());
+        if !doubts.is_empty() {
+            self.write_place(out, row.scaffold, row.start..row.start + row.component.len());
+            write_component(out, &row.component);
+            out.extend([b"\t", doubts.join(",").as_bytes(), b"\n"].into_iter().flatten());
+        }
+    }
+
+    fn write_place(&self, out: &mut Vec<u8>, scaffold: u64, letters: Range<u64>) {
+        self.write_name(out, scaffold);
+        [letters.start + 1, letters.end].into_iter().for_each(|number| write_number(out, b"\t", number));
+    }
+}
+
+fn write_component(out: &mut Vec<u8>, component @ Component { name, contig, bases, .. }: &Component) {
+    out.push(b'\t');
+    out.extend_from_slice(name.as_bytes());
+    [bases.start + 1, bases.end].into_iter().for_each(|position| write_number(out, b"\t", position - contig.start));
+    out.extend_from_slice(if component.is_reversed() { b"\t-" } else { b"\t+" });
+}
+
+/// The letter that pairs with one, in the same case. One that stands for no bases stays as it is.
+pub fn complement(letter: u8) -> u8 {
+    const LETTERS: &[u8] = b"ACGTUMKRYBVDHacgtumkrybvdh";
+    LETTERS.iter().position(|&it| it == letter).map_or(letter, |at| b"TGCAAKMYRVBHDtgcaakmyrvbhd"[at])
+}

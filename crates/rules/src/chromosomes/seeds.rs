@@ -1,0 +1,173 @@
+//! The sampled k-mers by which reads are placed in the contigs, and contigs in a relative.
+//!
+//! Whether a k-mer is a *seed* depends on eight bases around its middle, in a way that is the same on both strands. So two
+//! sequences that share some bases share their seeds, and 32 places are tested in a few operations on words.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use thresh_dna::{mix, reverse_complement_word};
+
+use super::Position;
+
+/// The lower bit of each base in a word.
+const LOW_BITS: u64 = 0x5555_5555_5555_5555;
+
+/// Four in ten k-mers of this length survive a divergence of 2%.
+const RELATIVE_K: usize = 41;
+const RELATIVE_ONE_IN: usize = 16;
+/// A seed has this percentage of the length of a Hi-C read.
+const SEED_PERCENT: usize = 42;
+const READ_ONE_IN: usize = 8;
+
+/// Which k-mers are seeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seeding {
+    /// Their length, which is odd and at least 15.
+    pub k: usize,
+    /// One k-mer in so many is a seed: 4, 8 or 16.
+    pub one_in: usize,
+}
+
+/// A seed of a sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seed {
+    /// A hash of its bases, which is the same for both strands.
+    pub key: u64,
+    /// The place of its middle base.
+    pub centre: usize,
+    /// Whether that base is G or T.
+    pub is_reversed: bool,
+}
+
+/// Where a seed lies among all the sequences of a genome, and on which strand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Site(pub u64);
+
+impl Site {
+    /// The site of a seed of bases that begin at `first`.
+    #[inline]
+    pub fn of(seed: Seed, first: Position) -> Self {
+        Self((first + seed.centre as u64) << 1 | u64::from(seed.is_reversed))
+    }
+
+    /// The position of the seed's middle base.
+    #[inline]
+    pub fn centre(self) -> Position {
+        self.0 >> 1
+    }
+
+    /// Whether that base is G or T.
+    #[inline]
+    pub fn is_reversed(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+impl Seeding {
+    /// For a relative.
+    pub fn for_relative() -> Self {
+        Self { k: RELATIVE_K, one_in: RELATIVE_ONE_IN }
+    }
+
+    /// For Hi-C reads of this mean length. A longer seed is more often unique, but must end before the ligation junction.
+    pub fn for_reads(len: usize) -> Self {
+        let k = (len * SEED_PERCENT / 100).clamp(21, 127) | 1;
+        Self { k, one_in: if len < 80 { 4 } else { READ_ONE_IN } }
+    }
+
+    /// Visits the seeds in a stretch of ACGT from left to right, but for those less than `step` bases after the last.
+    /// `word` gives the 32 bases from a place in the stretch on. Those beyond the stretch may be any.
+    #[inline]
+    pub fn for_each(
+        self,
+        stretch: Range<usize>,
+        step: usize,
+        word: impl Fn(usize) -> u64,
+        mut visit: impl FnMut(Seed),
+    ) {
+        let arm = self.k / 2;
+        let (mut next, end) = (stretch.start + arm, stretch.end.saturating_sub(arm));
+        while next < end {
+            let (first, mirrored) = (next, |far: usize| word(next - far) ^ word(next + far));
+            let (one, other) = (mirrored(1) ^ mirrored(4), mirrored(2) ^ mirrored(7));
+            let mut centres = one & one >> 1 & LOW_BITS >> (64 - 2 * (end - first).min(32));
+            centres &= match self.one_in {
+                4 => u64::MAX,
+                8 => other,
+                _ => other & other >> 1,
+            };
+            while centres != 0 {
+                let centre = first + centres.trailing_zeros() as usize / 2;
+                centres &= centres - 1;
+                if centre >= next {
+                    visit(seed_at(centre, arm, &word));
+                    next = centre + step;
+                }
+            }
+            next = next.max(first + 32);
+        }
+    }
+}
+
+/// Both arms are read outwards from the middle, so the other strand has the same two.
+#[inline]
+fn seed_at(centre: usize, arm: usize, word: &impl Fn(usize) -> u64) -> Seed {
+    let middle = word(centre) & 3;
+    let is_reversed = middle >= 2;
+    let mut key = 1 + middle.min(middle ^ 3);
+    for done in (0..arm).step_by(32) {
+        let len = (arm - done).min(32);
+        let left = reverse_complement_word(word(centre - done - len)) >> (64 - 2 * len);
+        let right = word(centre + 1 + done) & u64::MAX >> (64 - 2 * len);
+        let [first, second] = if is_reversed { [right, left] } else { [left, right] };
+        key = mix(mix(key.rotate_right(2) ^ first) ^ second);
+    }
+    Seed { key, centre, is_reversed }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seeds(seeding: Seeding, bases: &[u8], step: usize) -> Vec<Seed> {
+        let word = |at: usize| (0..32).fold(0, |all, i| all | u64::from(*bases.get(at + i).unwrap_or(&2)) << (2 * i));
+        let mut found = Vec::new();
+        seeding.for_each(0..bases.len(), step, word, |seed| found.push(seed));
+        found
+    }
+
+    #[test]
+    fn both_strands_have_the_same_seeds_which_are_those_of_each_kmer_alone() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (k, one_in) in [(15, 4), (21, 4), (41, 16), (63, 8), (65, 8), (67, 8), (127, 16)] {
+            let (seeding, bases) = (Seeding { k, one_in }, Vec::from_iter((0..8000).map(|_| rng.u8(..4))));
+            let found = seeds(seeding, &bases, 1);
+            assert!((found.len() * one_in).abs_diff(bases.len()) < 1000, "{} seeds", found.len());
+
+            let alone =
+                |(start, kmer)| seeds(seeding, kmer, 1).pop().map(|it| Seed { centre: start + it.centre, ..it });
+            assert_eq!(found, Vec::from_iter(bases.windows(k).enumerate().filter_map(alone)));
+
+            let other_strand = seeds(seeding, &Vec::from_iter(bases.iter().rev().map(|base| base ^ 3)), 1);
+            let turned = |it: &Seed| Seed { centre: bases.len() - 1 - it.centre, is_reversed: !it.is_reversed, ..*it };
+            assert_eq!(found, Vec::from_iter(other_strand.iter().rev().map(turned)));
+
+            let mut spaced = found.clone();
+            spaced.dedup_by(|later, earlier| later.centre < earlier.centre + 45);
+            assert_eq!(seeds(seeding, &bases, 45), spaced);
+        }
+    }
+
+    #[test]
+    fn every_base_of_a_seed_changes_its_key() {
+        let (seeding, mut rng) = (Seeding { k: 71, one_in: 4 }, fastrand::Rng::with_seed(2));
+        let bases = Vec::from_iter((0..300).map(|_| rng.u8(..4)));
+        let seed = seeds(seeding, &bases, 1)[0];
+        for (at, change) in (seed.centre - 35..=seed.centre + 35).flat_map(|at| (1..4).map(move |it| (at, it))) {
+            let mut changed = bases.clone();
+            changed[at] ^= change;
+            assert!(seeds(seeding, &changed, 1).iter().all(|it| it.key != seed.key));
+        }
+    }
+}
