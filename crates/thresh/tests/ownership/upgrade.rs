@@ -20,6 +20,7 @@ type Release = &'static [u8];
 
 const FIRST: Release = include_bytes!("../../../../tests/upgrade/4f0f696.tar.zst");
 const SECOND: Release = include_bytes!("../../../../tests/upgrade/4d8eec97.tar.zst");
+const THIRD: Release = include_bytes!("../../../../tests/upgrade/a0476b4d.tar.zst");
 const OPTIONS: &str = "-k 21 --min-count 1 --min-contig-len 1";
 const JOB: &str = "assemble -k 21 --min-count 1 --min-contig-len 1 --batch-size 1K --memory 600M";
 const LOCAL: &str = "--nodes 2 -t 2 --host n0";
@@ -354,24 +355,21 @@ fn the_out_of_the_release_is_known_as_an_assembly_and_a_users_edit_as_theirs(rel
     case.assert_succeeds([case.start(&format!("{command} --force"))], "out");
 }
 
-/// Turns each function into a module with one test for each release.
-macro_rules! for_each_release {
-    ($($test:ident),* $(,)?) => {$(
+/// Turns each function into a module with one test for each of the releases.
+macro_rules! for_releases {
+    ($releases:tt: $($test:ident),* $(,)?) => { $(for_releases!(@each $test $releases);)* };
+    (@each $test:ident [$($name:ident = $release:ident),*]) => {
         mod $test {
-            #[test]
-            fn after_4f0f696() {
-                super::$test(super::FIRST);
-            }
-
-            #[test]
-            fn after_4d8eec97() {
-                super::$test(super::SECOND);
-            }
+            $(#[test]
+            fn $name() {
+                super::$test(super::$release);
+            })*
         }
-    )*};
+    };
 }
 
-for_each_release!(
+for_releases!(
+    [after_4f0f696 = FIRST, after_4d8eec97 = SECOND, after_a0476b4d = THIRD]:
     a_local_job_resumes_from_its_saved_reads_alone,
     peers_resume_and_compare_their_files_and_pipes,
     a_job_of_srun_resumes_from_its_saved_reads_alone,
@@ -382,9 +380,24 @@ for_each_release!(
     the_out_of_the_release_is_known_as_an_assembly_and_a_users_edit_as_theirs,
 );
 
+for_releases!(
+    [after_4d8eec97 = SECOND, after_a0476b4d = THIRD]:
+    reads_that_srun_has_kept_in_the_tmpdir_of_each_host_are_assembled_again,
+    a_closed_stream_and_a_pipe_that_were_kept_are_assembled_again,
+    tables_and_a_matrix_are_read_and_merged_with_new_tables,
+);
+
 #[test]
-fn reads_that_srun_has_kept_in_the_tmpdir_of_each_host_are_assembled_again() {
-    let case = Case::unpack(SECOND, "kept-in-tmpdir");
+fn kept_long_reads_are_still_long_reads() {
+    let (case, reads) = (Case::unpack(THIRD, "kept-long-reads"), format!("{FILES} --long-reads long.fa"));
+    case.run(&format!("reference {OPTIONS} -o expected {reads}"));
+    case.remove_files();
+    fs::remove_file(case.path("long.fa")).unwrap();
+    case.assert_succeeds([case.start(&format!("{JOB} {LOCAL} -o out --force --state-dir state {reads}"))], "out");
+}
+
+fn reads_that_srun_has_kept_in_the_tmpdir_of_each_host_are_assembled_again(release: Release) {
+    let case = Case::unpack(release, "kept-in-tmpdir");
     case.run(&format!("reference {OPTIONS} -o expected --unitigs {FILES}"));
     case.remove_files();
     case.assert_succeeds(case.start_tasks(1, &format!("-o out --force --keep-state --unitigs {FILES}")), "out");
@@ -426,18 +439,16 @@ fn a_job_of_srun_outlives_the_hosts_that_the_release_has_run_it_on() {
     assert!(case.fail("submit -o out --timeout 20 --stream open other.fq").contains("with other reads"));
 }
 
-#[test]
-fn a_closed_stream_and_a_pipe_that_were_kept_are_assembled_again() {
-    let case = Case::unpack(SECOND, "kept-stream");
+fn a_closed_stream_and_a_pipe_that_were_kept_are_assembled_again(release: Release) {
+    let case = Case::unpack(release, "kept-stream");
     case.expect("--prefix again pipe.fq");
     let reads = "--stream closed /dev/stdin --use-saved-pipes";
     let mut command = case.command(&format!("{JOB} {LOCAL} -o out --force --prefix again --job-name s1 {reads}"));
     case.assert_succeeds([case.spawn(command.stdin(Stdio::null()))], "out");
 }
 
-#[test]
-fn tables_and_a_matrix_are_read_and_merged_with_new_tables() {
-    let case = Case::unpack(SECOND, "panel");
+fn tables_and_a_matrix_are_read_and_merged_with_new_tables(release: Release) {
+    let case = Case::unpack(release, "panel");
     let dump = |args: &str| {
         let output = case.command(&format!("dump {args}")).output().unwrap();
         assert!(output.status.success() && !output.stdout.is_empty(), "{output:?}");
