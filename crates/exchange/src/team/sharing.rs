@@ -253,3 +253,64 @@ impl Asker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    const NODES: usize = 6;
+    const OWN: usize = 60;
+
+    /// Each node holds its own tasks, the even ones of the node before it and the odd ones of the next.
+    struct Ring(usize, Arc<[watch::Sender<Option<Arc<Backlog>>>; NODES]>);
+
+    impl Broker for Ring {
+        fn publish(&self, backlog: Arc<Backlog>) {
+            self.1[self.0].send_replace(Some(backlog));
+        }
+
+        fn partners(&self, _: TaskKind) -> Vec<usize> {
+            vec![(self.0 + 1) % NODES, (self.0 + NODES - 1) % NODES]
+        }
+
+        fn batches(&self) -> Arc<[usize]> {
+            let holders = |task: usize| [task / OWN, (task / OWN + [1, NODES - 1][task % 2]) % NODES];
+            (0..NODES * OWN).filter(|&task| holders(task).contains(&self.0)).collect()
+        }
+
+        fn ask(&self, rank: usize, plea: Plea) -> Answer {
+            let mut backlog = self.1[rank].subscribe();
+            Box::pin(async move {
+                let backlog = backlog.wait_for(Option::is_some).await.unwrap().clone().unwrap();
+                Ok(backlog.answer(&plea).into_tasks()?)
+            })
+        }
+    }
+
+    #[test]
+    fn the_partners_of_a_stuck_node_do_its_tasks_once_each_and_with_their_inputs() {
+        let (backlogs, done) = (Arc::default(), Mutex::new(Vec::new()));
+        let balances = Team::run_in_memory(NODES, 2, |team| {
+            let (rank, ring) = (team.rank(), Arc::new(Ring(team.rank(), Arc::clone(&backlogs))));
+            team.set_broker(ring.clone());
+            let inputs = Inputs::new(vec![8; OWN], |task| Ok(task.to_le_bytes().into()));
+            let tasks = team.share(TaskKind::OfBatch, Vec::from_iter(rank * OWN..(rank + 1) * OWN), Some(inputs));
+            if rank == 0 {
+                team.wait(tasks.backlog.shrunk_to(1)).unwrap();
+            }
+            let work = |(): &mut (), Task { number, input }| {
+                assert!(ring.batches().contains(&number));
+                assert_eq!(input, (number / OWN != rank).then(|| Vec::from(number.to_le_bytes()).into()));
+                done.lock().push(number);
+                Ok(())
+            };
+            tasks.for_each(|| (), work).map(|_| team.task_balance()).unwrap()
+        });
+        let mut done = done.into_inner();
+        done.sort_unstable();
+        assert!(done.into_iter().eq(0..NODES * OWN));
+        assert!(balances[0] != 0 && balances.into_iter().fold(0, u64::wrapping_add) == 0);
+    }
+}
