@@ -29,4 +29,3 @@ Requests are now numbered, and one that comes again is refused.
 |---|---|
 | The spans of scaffolds | It reads only placements, at 0.5 ms for a batch. Those are about 0.4 MB, which cost 1.5 ms to send on the hosts of the trace. It follows where placing has left the batches |
 | The second join, without distant pairs | Only a batch's owner knows which of its pairs to hide |
-| Mate pairs | Not built |

@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::{Interrupted, Interrupter};
 
@@ -20,6 +22,15 @@ pub struct Task {
     pub number: usize,
     /// If it has been taken over from a partner: its [input](Inputs), which is empty if the pass has none.
     pub input: Option<Bytes>,
+    /// And then about the time that one of that partner's threads would have needed for it, if that is known.
+    worth: Option<Duration>,
+}
+
+impl Task {
+    /// Whether the tasks of a grant that has taken so long to come would have been done sooner by their owner.
+    pub(crate) fn is_sooner_done(tasks: &[Self], waited: Duration) -> bool {
+        !tasks.is_empty() && tasks.iter().map(|it| it.worth).sum::<Option<Duration>>().is_some_and(|it| it < waited)
+    }
 }
 
 /// Encodes the input of the task with some number. It may block.
@@ -75,6 +86,7 @@ pub struct Backlog {
     /// The number of the pass among those of the team.
     pub pass: u64,
     threads: usize,
+    began: Instant,
     state: watch::Sender<State>,
 }
 
@@ -82,6 +94,8 @@ pub struct Backlog {
 struct State {
     /// Each task's number, and the size of its input.
     tasks: VecDeque<(usize, usize)>,
+    /// How many the node has taken out for itself.
+    taken: usize,
     pack: Option<Arc<Pack>>,
 }
 
@@ -89,6 +103,7 @@ struct State {
 #[derive(Default)]
 pub struct Grant {
     numbers: Vec<usize>,
+    worth: Option<Duration>,
     pack: Option<Arc<Pack>>,
 }
 
@@ -101,7 +116,10 @@ impl Grant {
     /// Adds the inputs.
     pub fn into_tasks(self) -> io::Result<Vec<Task>> {
         let input = |number| self.pack.as_ref().map_or(Ok(Vec::new()), |pack| pack(number));
-        self.numbers.iter().map(|&number| Ok(Task { number, input: Some(input(number)?.into()) })).collect()
+        self.numbers
+            .iter()
+            .map(|&number| Ok(Task { number, input: Some(input(number)?.into()), worth: self.worth }))
+            .collect()
     }
 }
 
@@ -112,14 +130,15 @@ impl Backlog {
         Self {
             pass,
             threads,
-            state: watch::Sender::new(State { tasks: numbers.into_iter().zip(bytes).collect(), pack }),
+            began: Instant::now(),
+            state: watch::Sender::new(State { tasks: numbers.into_iter().zip(bytes).collect(), taken: 0, pack }),
         }
     }
 
     /// Takes out the tasks that a partner is to do. A request of another pass gets none.
     pub fn answer(&self, plea: &Plea) -> Grant {
         let mut grant = Grant::default();
-        self.state.send_if_modified(|State { tasks, pack }| {
+        self.state.send_if_modified(|State { tasks, taken, pack }| {
             let most = if plea.pass == self.pass { self.surplus(tasks.len(), pack.is_some(), plea) } else { 0 };
             let (mut room, mut at) = (plea.bytes, tasks.len());
             while grant.numbers.len() < most && at > 0 {
@@ -131,6 +150,9 @@ impl Backlog {
                 }
             }
             grant.pack = pack.clone();
+            // The threads are still at their latest tasks.
+            let done = taken.saturating_sub(self.threads);
+            grant.worth = (done > 0).then(|| self.began.elapsed().mul_f64(self.threads as f64 / done as f64));
             !grant.numbers.is_empty()
         });
         grant
@@ -148,8 +170,8 @@ impl Backlog {
     /// Takes out the next task for this node itself.
     pub(crate) fn take(&self) -> Option<Task> {
         let mut first = None;
-        self.state.send_modify(|state| first = state.tasks.pop_front());
-        first.map(|(number, _)| Task { number, input: None })
+        self.state.send_modify(|state| (first, state.taken) = (state.tasks.pop_front(), state.taken + 1));
+        first.map(|(number, _)| Task { number, input: None, worth: None })
     }
 
     pub(crate) fn left(&self) -> usize {
@@ -183,6 +205,17 @@ mod tests {
         let granted: [&[usize]; _] = [&[], &[], &[10, 8, 6], &[11, 9, 7, 5, 4], &[3, 2], &[1], &[0]];
         assert_eq!(pleas.map(|plea| backlog.answer(&plea).numbers), granted);
         assert!(backlog.take().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_grant_is_worth_the_time_that_its_owner_has_needed_for_as_many_tasks() {
+        let (backlog, second) = (Backlog::new(0, 1, Vec::from_iter(0..20), None), Duration::from_secs(1));
+        let grant = || backlog.answer(&plea(0, 1)).into_tasks().unwrap();
+        assert!(!Task::is_sooner_done(&grant(), 99 * second));
+        (0..4).for_each(|_| drop(backlog.take()));
+        tokio::time::advance(6 * second).await;
+        let three = grant();
+        assert_eq!([5, 7].map(|waited| Task::is_sooner_done(&three, waited * second)), [false, true]);
     }
 
     #[test]

@@ -28,21 +28,28 @@ impl Distant {
         let totals = &Totals::default();
         let index = ContigIndex::build(team, contigs, SeedRules::for_ordinary_pairs(rules), totals)?;
         let reads = 2 * batches.pairs_in(batches.numbers.len());
-        let found = index.place(team, batches, batches.numbers, reads, |_, batch, placed| {
-            let (mut counts, mut with_signs) = (DistantPairs::default(), Vec::new());
-            for (place, (&mates, pair)) in (0..).zip(placed.iter().zip(batch.pairs())) {
-                let [first, second] = pair.map(|read| junctions_in(read.bases()));
-                let signs = counts.count(mates, first | second);
-                with_signs.extend((signs != Signs::default()).then_some([
-                    place,
-                    signs.is_distant.into(),
-                    signs.junctions.into(),
-                ]));
-            }
-            Ok((counts, SpillCell::new(with_signs, team.pool())?))
-        })?;
+        // Each batch is hidden by the node that has it in its share.
+        let found = index.place(
+            team,
+            &Batches { may_move: false, ..*batches },
+            batches.numbers,
+            reads,
+            |number, batch, placed| {
+                let (mut counts, mut with_signs) = (DistantPairs::default(), Vec::new());
+                for (place, (&mates, pair)) in (0..).zip(placed.iter().zip(batch.pairs())) {
+                    let [first, second] = pair.map(|read| junctions_in(read.bases()));
+                    let signs = counts.count(mates, first | second);
+                    with_signs.extend((signs != Signs::default()).then_some([
+                        place,
+                        signs.is_distant.into(),
+                        signs.junctions.into(),
+                    ]));
+                }
+                Ok((counts, (number, SpillCell::new(with_signs, team.pool())?)))
+            },
+        )?;
         let own = found.iter().fold(DistantPairs::default(), |sum, (counts, _)| sum + *counts);
-        let pairs = batches.numbers.iter().copied().zip(found.into_iter().map(|(_, places)| places)).collect();
+        let pairs = found.into_iter().map(|(_, places)| places).collect();
         Ok(team.all_reduce(own, |a, b| a + b)?.if_many().map(|counts| Self { counts, pairs }))
     }
 

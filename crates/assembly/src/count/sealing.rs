@@ -55,8 +55,8 @@ impl<'a, const W: usize> Sealing<'a, W> {
         held.send_while(context, post, work.len(), || self.tools(), seal)
     }
 
-    /// Counts the shards that are left after the scatter, which `may_move` between nodes. Gives the timings of all. The whole team must call this.
-    pub fn seal_the_rest(self, may_move: bool) -> Result<Vec<(u64, Duration)>> {
+    /// Counts the shards that are left after the scatter. Gives the timings of all. The whole team must call this.
+    pub fn seal_the_rest(self) -> Result<Vec<(u64, Duration)>> {
         let (Context { team, progress, .. }, work) = (self.context, self.uncounted());
         self.context.enter(self.plan.k(), Phase::COUNT);
         progress.expect(work.len());
@@ -64,8 +64,9 @@ impl<'a, const W: usize> Sealing<'a, W> {
         let inboxes = Arc::new(BTreeMap::from_iter(work));
         let packed = inboxes.clone();
         let inputs = Inputs::new(bytes, move |shard| packed[&(shard as u32)].bins.pack(shard as u32));
+        let may_move = !self.context.tuning.is_under_churn;
         let tasks = if may_move { team.share(TaskKind::Portable, shards, Some(inputs)) } else { team.keep(shards) };
-        let seal = |tools: &mut _, Task { number, input }| match (number as u32, input) {
+        let seal = |tools: &mut _, Task { number, input, .. }| match (number as u32, input) {
             (shard, None) => self.seal_own(tools, shard, &inboxes[&shard]).map(|()| progress.advance()),
             (shard, Some(packed)) => {
                 let bins = Bins::unpack(self.plan, shard, &packed, team.pool())?;

@@ -158,7 +158,7 @@ impl Table {
         context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
         scattered?;
 
-        let timings = sealing.seal_the_rest(context.node.spans_hosts && !context.tuning.is_under_churn)?;
+        let timings = sealing.seal_the_rest()?;
         self.inboxes.clear();
         saved.iter_mut().try_for_each(|it| saved::save(it, &plan, &self.sealed))?;
         context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());

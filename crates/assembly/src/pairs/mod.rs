@@ -231,7 +231,7 @@ pub(crate) fn with_batches<T>(
     work: impl FnOnce(&Batches) -> T,
 ) -> T {
     let (reads, progress) = (&context.reads, context.progress);
-    let share = |&lane: &usize| LaneShare { numbers: reads.share_of(lane).to_vec(), all: reads.lengths[lane] };
+    let share = |&lane: &usize| LaneShare { lane, numbers: reads.share_of(lane).to_vec(), all: reads.lengths[lane] };
     let ordinary = reads.lanes.iter().filter(|lane| lane.given_as == GivenAs::Ordinary);
     let with_two_ends = reads.ordinary().with_two_ends();
     let get = |number| {

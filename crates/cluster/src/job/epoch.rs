@@ -79,7 +79,7 @@ impl EpochContext {
     pub(super) fn saved_reads<'a>(&'a self, reads: &'a Reads) -> SavedReads<'a> {
         let Self { node, member, replicator, .. } = self;
         let least_batches = node.config.spec.work_stealing_from;
-        let partners = Partners::new(member.rank(), replicator.clone(), node.backlog.clone(), reads, least_batches);
+        let partners = Partners::new(member, replicator.clone(), node.backlog.clone(), reads, least_batches);
         member.team.set_broker(Arc::new(partners));
         SavedReads::new(reads, &node.store)
     }

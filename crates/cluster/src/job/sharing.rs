@@ -10,11 +10,14 @@ use thresh_exchange::{Answer, Backlog, Broker, Interrupted, Plea, Scheduler, Tas
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::context::Member;
 use super::ingest::Reads;
+use crate::config::Location;
 use crate::protocol::{PleaId, Request, Response};
 use crate::store::replicator::{Replicator, Traffic};
 
 /// Portable tasks move between the ranks that are so far apart. Their sums reach far, so work spreads in few moves.
+/// Nodes on one host have the same cores, and move none.
 const DISTANCES: [usize; 2] = [1, 3];
 
 /// The backlog of a node's latest pass, with its epoch.
@@ -69,13 +72,13 @@ pub(super) struct Partners {
 impl Partners {
     /// A node has none in a job with fewer than `least_batches` for each member.
     pub fn new(
-        rank: usize,
+        member: &Member,
         replicator: Arc<Replicator>,
         latest: Arc<LatestBacklog>,
         reads: &Reads,
         least_batches: usize,
     ) -> Self {
-        let size = replicator.members.len();
+        let (rank, size, spans_hosts) = (member.rank(), member.team.size(), Location::span_hosts(&member.locations));
         let others = |ranks: BTreeSet<usize>| {
             Vec::from_iter(ranks.into_iter().filter(|&it| it != rank && reads.batches >= least_batches * size))
         };
@@ -83,7 +86,7 @@ impl Partners {
         let held = reads.to_scan.iter().chain(reads.to_assist.iter().map(|(batch, _)| batch));
         Self {
             scanners: others(reads.to_assist.iter().map(|&(_, scanner)| scanner).collect()),
-            neighbours: others(around.map(|it| it % size).collect()),
+            neighbours: others(around.filter(|_| spans_hosts).map(|it| it % size).collect()),
             batches: BTreeSet::from_iter(held.map(|batch| batch.number)).into_iter().collect(),
             rank,
             requests: AtomicU64::new(1),

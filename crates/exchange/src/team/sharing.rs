@@ -5,6 +5,8 @@
 //! slow node spreads over the whole team, although each task can go to only a few nodes. No speed is measured, and each partner is asked
 //! by itself, so that a slow answer delays no other. See `journal/shared-scans.md`.
 //!
+//! Sending the input of a task costs its owner time too. A partner whose grant has taken longer to come than it would have taken to do is not asked again.
+//!
 //! # Invariants
 //!
 //! - A task leaves its owner's backlog once, for one of the owner's threads or for one grant, and is never granted on.
@@ -19,6 +21,7 @@ use parking_lot::RwLock;
 use thresh_pool::{Priority, Reservation};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::Team;
 use crate::backlog::{Backlog, Inputs, Plea, Task};
@@ -132,6 +135,11 @@ impl Team {
         broker.iter().find(|it| !it.partners(TaskKind::OfBatch).is_empty()).map_or(own, |it| it.batches().len())
     }
 
+    /// Whether tasks that any node can do may move. It is the same on all nodes.
+    pub fn shares_portable_tasks(&self) -> bool {
+        self.sharing.broker.read().iter().any(|it| !it.partners(TaskKind::Portable).is_empty())
+    }
+
     /// A checksum of the tasks that this node has brought to all passes so far, less those that it has done. After the passes, the
     /// wrapping sum over the team is zero.
     pub fn task_balance(&self) -> u64 {
@@ -243,12 +251,17 @@ impl Asker {
             drop(self.granted.subscribe().wait_for(is_low).await);
             let own = self.backlog.left();
             let left = own + self.granted.borrow().tasks.len();
+            let asked = Instant::now();
             let tasks = self.broker.ask(self.rank, Plea { left, ..plea.clone() }).await?;
+            let is_wasteful = plea.bytes > 0 && Task::is_sooner_done(&tasks, asked.elapsed());
             own_at_refusal = tasks.is_empty().then_some(own);
             match (tasks.is_empty(), left, own) {
                 (true, 0, _) => return Ok(()),
                 (true, _, 0) => drop(self.granted.subscribe().wait_for(|it| it.tasks.is_empty()).await),
                 _ => self.granted.send_modify(|it| it.tasks.extend(tasks.into_iter().map(|task| (self.rank, task)))),
+            }
+            if is_wasteful {
+                return Ok(());
             }
         }
     }
@@ -300,7 +313,7 @@ mod tests {
             if rank == 0 {
                 team.wait(tasks.backlog.shrunk_to(1)).unwrap();
             }
-            let work = |(): &mut (), Task { number, input }| {
+            let work = |(): &mut (), Task { number, input, .. }| {
                 assert!(ring.batches().contains(&number));
                 assert_eq!(input, (number / OWN != rank).then(|| Vec::from(number.to_le_bytes()).into()));
                 done.lock().push(number);

@@ -9,6 +9,7 @@ use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
 use super::consensus::Extender;
 use super::extensions::{Extension, extended};
+use super::first_pass::{SharedExtensions, extend_bucket};
 use super::memo::ExtensionMemo;
 use super::paths::Pass;
 use super::read::Read;
@@ -140,21 +141,12 @@ impl<'a> Evidence<'a> {
         }
         let recruits = recruiter.recruit_all(team)?;
         on_recruited();
+        if team.shares_portable_tasks() && !pass.store.is_under_churn() {
+            let extensions = SharedExtensions::make(team, setting, &recruits, memo)?;
+            return self.run_pass::<W>(team, pass, ends, None, |bucket, _, _| extensions.take(bucket));
+        }
         self.run_pass::<W>(team, pass, ends, Some(memo), |bucket, unitigs, _| {
-            let (ids, mut new) = (&graph.ids().of_local_bucket(bucket), Vec::new());
-            let tally = recruits.sort(team, bucket, ids, |by_end| {
-                let (mut extender, mut reads) = (Extender::new(setting.inserts), Vec::new());
-                for (place, end) in ids.clone().flat_map(UnitigEnd::both).enumerate() {
-                    by_end.list(place, &mut reads);
-                    if !reads.is_empty() {
-                        let anchor = unitigs.get(end.unitig());
-                        let caller = setting.rules.caller(anchor.corrected(setting.rules));
-                        (end, extender.extend(anchor.towards(end), &reads, caller).borrowed()).write(&mut new);
-                    }
-                }
-            })?;
-            tally.came_out(setting.totals);
-            Ok(new)
+            extend_bucket(team, setting, &recruits, (bucket, unitigs))
         })
     }
 

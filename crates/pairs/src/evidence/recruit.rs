@@ -1,7 +1,7 @@
 //! Sends each end of an anchor the reads that it recruits.
 //!
-//! This is a second pass over the batches, in which one that moves to a faster node takes its placements along. The inserts have been measured by then, so it sends only the
-//! reads that can reach beyond an end. An undisturbed job does it once, for all ends. A team that goes on from the work of
+//! This is a second pass over the batches, in which one that moves to a faster node takes its placements along. The inserts have
+//! been measured by then, so it sends only the reads that can reach beyond an end. An undisturbed job does it once, for all ends. A team that goes on from the work of
 //! an earlier one has few ends left to extend, and does it before each pass for those alone.
 
 use std::ops::Range;
@@ -104,6 +104,13 @@ fn index_by_end(records: &[Word], ids: &Range<UnitigId>, tally: &mut Tally) -> V
 pub(super) struct ReadsByEnd<'a>(&'a [Word], &'a [u32]);
 
 impl<'a> ReadsByEnd<'a> {
+    /// Sorts the records of some reads of the unitigs with these ids, and gives their tally.
+    pub fn lend(records: &[Word], ids: &Range<UnitigId>, visit: impl FnOnce(ReadsByEnd)) -> Tally {
+        let mut tally = Tally::default();
+        visit(ReadsByEnd(records, &index_by_end(records, ids, &mut tally)));
+        tally
+    }
+
     /// Lists those of the end that has this place in the bucket.
     #[inline]
     pub fn list(&self, place: usize, reads: &mut Vec<Read<'a>>) {
@@ -205,8 +212,8 @@ impl Recruits {
             }
             return Ok(tally);
         }
-        let mut records = Vec::with_capacity(words);
-        self.buckets.scan(bucket, |more| records.extend_from_slice(more))?;
+        let mut records = Vec::new();
+        self.copy_to(bucket, &mut records)?;
         let index = index_by_end(&records, ids, &mut tally);
         visit(ReadsByEnd(&records, &index));
         if reservation.is_some() && !team.pool().is_short() {
@@ -236,6 +243,17 @@ impl Recruits {
             are_wanted[read.place_in(ids)]
         })?;
         visit(ReadsByEnd(&records, &index_by_end(&records, ids, &mut Tally::default()))).map(|()| tally)
+    }
+
+    /// The size of the reads of a bucket that has not been sorted.
+    pub(super) fn bytes_in(&self, bucket: usize) -> usize {
+        self.buckets.words_in(bucket) * size_of::<Word>()
+    }
+
+    /// Appends their records to a list.
+    pub(super) fn copy_to(&self, bucket: usize, out: &mut Vec<Word>) -> Result<()> {
+        out.reserve_exact(self.buckets.words_in(bucket));
+        Ok(self.buckets.scan(bucket, |more| out.extend_from_slice(more))?)
     }
 
     /// Copies some of the reads of one bucket.

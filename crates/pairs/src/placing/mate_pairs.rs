@@ -5,7 +5,7 @@
 
 use parking_lot::Mutex;
 use thresh_dna::with_width;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Result, Task, Team};
 use thresh_graph::{Contigs, UnitigEnd};
 use thresh_reads::Batch;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
@@ -57,7 +57,7 @@ impl<'a> ContigIndex<'a> {
     }
 
     /// Places the pairs of the batches with these `numbers`, which hold about so many `reads`. `take` is given those of each
-    /// batch, after its place in that list and the batch itself.
+    /// batch that this node has come to place, after its number and the batch itself.
     pub fn place<T: Send>(
         self,
         team: &Team,
@@ -67,16 +67,20 @@ impl<'a> ContigIndex<'a> {
         take: impl Fn(usize, &Batch, &[[Option<ReadStart>; 2]]) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let Self { index, seeds } = self;
-        let demand = Demand::of_team(team, numbers.len(), 2 * reads)?;
-        let (_, replies) = index.look_up(team, numbers.to_vec(), demand, |number, questions| {
+        let tasks = vec![(); team.most_batches(numbers.len())];
+        let demand = Demand::of_team(team, tasks.len(), 2 * reads)?;
+        let scan = batches.scan(team, numbers.to_vec(), None);
+        let (numbers, replies) = index.look_up(team, tasks, demand, |(), questions| {
+            let Some(Task { number, .. }) = scan.next()? else { return Ok(None) };
             let batch = (batches.get)(number)?;
             let reads = UsableReads::of(&batch);
             let starts = reads.outermost_indexed(seeds.len).into_iter();
             with_width!(seeds.len, W => reads.ask::<W, 2>(seeds.len, starts, questions.list()));
-            Ok(())
+            Ok(Some(number))
         })?;
         drop(index);
-        team.map(numbers.iter().enumerate().collect(), |(task, &number)| {
+        let tasks = numbers.into_iter().enumerate().filter_map(|(task, number)| Some((task, number?)));
+        team.map(tasks.collect(), |(task, number)| {
             let mut answers = replies.take(task)?;
             let mut place = |starts: [u16; 2]| {
                 let found = starts.map(|at| if at == NO_START { None } else { answers.take() });
@@ -84,7 +88,7 @@ impl<'a> ContigIndex<'a> {
             };
             let batch = (batches.get)(number)?;
             let starts = UsableReads::of(&batch).outermost_indexed(seeds.len);
-            take(task, &batch, &Vec::from_iter(starts.as_chunks::<2>().0.iter().map(|pair| pair.map(&mut place))))
+            take(number, &batch, &Vec::from_iter(starts.as_chunks::<2>().0.iter().map(|pair| pair.map(&mut place))))
         })
     }
 }
@@ -101,18 +105,19 @@ impl PlacedMatePairs {
         if batches.mate_libraries.is_empty() {
             return Ok(Self::default());
         }
-        let own = batches.mate_libraries.iter().enumerate();
-        let own: Vec<_> = own.flat_map(|(library, lane)| lane.numbers.iter().map(move |&it| (library, it))).collect();
+        let own = Vec::from_iter(batches.mate_libraries.iter().flat_map(|lane| lane.numbers.iter().copied()));
+        let library_of = |number| batches.mate_libraries.iter().position(|it| it.lane == (batches.lane_of)(number));
         let read_lens = Vec::from_iter(batches.mate_libraries.iter().map(|it| it.all.bases() / it.all.reads().max(1)));
         let seeds = SeedRules::new(rules, read_lens.iter().copied());
         let all_pairs = batches.mate_libraries.iter().map(|lane| lane.all.pairs as usize).sum::<usize>();
         let own_reads = 2 * all_pairs / team.size();
 
         totals.mate_pairs.went_in(if team.rank() == 0 { all_pairs } else { 0 });
-        let (samples, numbers) = (Mutex::new(vec![MateSample::default(); read_lens.len()]), own.iter().map(|it| it.1));
+        let samples = Mutex::new(vec![MateSample::default(); read_lens.len()]);
         let index = ContigIndex::build(team, contigs, seeds, totals)?;
-        let placed = index.place(team, batches, &numbers.collect::<Vec<_>>(), own_reads, |task, _, pairs| {
-            let (library, mut sample, mut records) = (own[task].0, MateSample::default(), Vec::new());
+        let placed = index.place(team, batches, &own, own_reads, |number, _, pairs| {
+            let library = library_of(number).expect("only their batches are in the pass");
+            let (mut sample, mut records) = (MateSample::default(), Vec::new());
             for &mates in pairs {
                 sample.add(mates);
                 if let [Some(first), Some(second)] = mates

@@ -38,6 +38,8 @@ pub(crate) const BLOCK_PAIRS: usize = 64;
 
 /// This node's share of a lane of pairs that is placed in the contigs.
 pub struct LaneShare {
+    /// The number of the lane.
+    pub lane: usize,
     /// The numbers of its batches.
     pub numbers: Vec<usize>,
     /// The reads of the lane on all nodes.
