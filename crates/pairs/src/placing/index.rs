@@ -96,16 +96,21 @@ impl Built {
         let (ids, position_bits) = (source.ids().total(), source.position_bits());
         assert!(ids <= Position::MOST_UNITIGS, "the graph has too many unitigs");
         // All nodes must have the same tables and parts, whatever their memory.
-        let own = (source.own_entries(team)?, team.pool().limit(), memo.inventory(team.rank()));
-        let (all_entries, least_limit, kept) = team.all_reduce(own, |mut a, b| {
-            b.2.into_iter().for_each(|(shape, tables)| a.2.entry(shape).or_default().extend(tables));
-            (a.0 + b.0, a.1.min(b.1), a.2)
-        })?;
         let shares = team.shares();
+        let [own_share, greatest] =
+            [shares.all().nth(team.rank()), shares.all().max()].map(|it| u64::from(it.unwrap_or(1)));
+        let limits = (team.pool().limit(), (team.pool().limit() / own_share).saturating_mul(greatest));
+        let own = (source.own_entries(team)?, limits, memo.inventory(team.rank()));
+        let (all_entries, (least_limit, for_greatest_share), kept) = team.all_reduce(own, |mut a, b| {
+            b.2.into_iter().for_each(|(shape, tables)| a.2.entry(shape).or_default().extend(tables));
+            (a.0 + b.0, (a.1.0.min(b.1.0), a.1.1.min(b.1.1)), a.2)
+        })?;
         let node_keys = most_keys(&least_keys(team.size(), |key| shares.rank_of(key)));
         let bytes = Table::ENTRY_BYTES * ((u128::from(all_entries) * u128::from(node_keys)) >> FINGERPRINT_BITS) as u64;
         let part_bytes = (least_limit / POOL_PER_PART_BYTE).max(LEAST_PASS_BYTES);
-        let parts = bytes.div_ceil(part_bytes).max(1);
+        // A small host has a small share, and must not keep the large ones from holding their tables.
+        let parts =
+            if bytes <= for_greatest_share / POOL_PER_PART_BYTE { 1 } else { bytes.div_ceil(part_bytes).max(1) };
         let tables = bytes.div_ceil(Table::USUAL_BYTES.min(part_bytes / 4));
         let tables = tables.max(Table::least_tables(node_keys, position_bits)).next_multiple_of(parts);
         let mended = Homes::mended(kept, team.size(), part_bytes as f64 / (Table::ENTRY_BYTES * all_entries) as f64);

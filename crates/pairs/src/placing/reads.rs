@@ -33,6 +33,8 @@ const QUESTIONS_PER_RUN: usize = 512;
 const QUESTIONS_PER_TASK: usize = 8 << 10;
 /// A thread should have this many tasks all the same, so that all threads finish together.
 const TASKS_PER_THREAD: usize = 8;
+/// Each task has a bucket for its replies, and so many cost time and memory. A node holds twice as many batches as it usually places.
+const MANY_TASKS: usize = 4 << 10;
 /// The most pairs in a [`PlacedBlock`].
 pub(crate) const BLOCK_PAIRS: usize = 64;
 
@@ -290,10 +292,11 @@ impl PlacedReads {
         let (reads, wanted) =
             (2 * batches.pairs_in(new.len()), QUESTIONS_PER_TASK.max(QUESTIONS_PER_RUN * team.size()));
         let per_task = wanted.div_ceil(2 * batches.pairs_in(1)).min(new.len() / (TASKS_PER_THREAD * team.threads()));
-        let per_task = per_task.max(1);
+        let most_batches = team.most_batches(new.len());
+        let per_task = per_task.max(if most_batches > MANY_TASKS.max(new.len()) { 2 } else { 1 });
 
         // There are tasks enough for all batches that this node could take over. The last ones get none.
-        let tasks = vec![(); team.most_batches(new.len()).div_ceil(per_task)];
+        let tasks = vec![(); most_batches.div_ceil(per_task)];
         let demand = Demand::of_team(team, tasks.len(), reads)?;
         if demand.questions == 0 {
             return Ok(None);
