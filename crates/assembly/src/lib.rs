@@ -71,7 +71,9 @@ pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role, Slot, save_val
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
-pub use crate::count::{CountedReads, KmerList, ServedShards, Tables, share_by_capacity};
+pub use crate::count::{
+    CountedReads, EarlyStart, HeadStart, KmerList, ReadSoFar, ServedShards, Tables, share_by_capacity,
+};
 pub use crate::hifi::{are_hifi, assemble_hifi};
 pub use crate::measure::{Lengths, lengths, measure};
 pub use crate::memory::{Workload, mebibytes};

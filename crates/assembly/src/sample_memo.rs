@@ -32,10 +32,13 @@ impl SampleMemo {
     /// The batches that some member has sampled. The whole team must call this.
     ///
     /// A node that returns after a while may have sampled the same batch as another. All members then begin afresh.
-    pub(crate) fn sampled_by_team(&self, Context { team, reads, .. }: &Context) -> Result<FixedBitSet> {
+    pub(crate) fn sampled_by_team(&self, Context { team, reads, tuning, .. }: &Context) -> Result<FixedBitSet> {
         let forget = || *self.0.lock() = Remembered { digest: reads.digest, ..Remembered::default() };
-        if self.0.lock().digest != reads.digest {
+        if self.0.lock().digest != reads.digest || !tuning.follows_another_team {
             forget();
+        }
+        if !tuning.follows_another_team {
+            return Ok(FixedBitSet::new());
         }
         let own = self.0.lock().batches.clone();
         let all = team.all_reduce(own, |a, b| [a, b].concat())?;

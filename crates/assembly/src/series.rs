@@ -6,12 +6,14 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
-use thresh_pool::Buckets;
+use thresh_pool::{Buckets, Pool};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::pairs::PairRules;
 use thresh_rules::{CENTRE_LENGTH, Guess, MOST_CENTRE_OCCURRENCES, Options, ReadFacts, RoundSpec, Sampling, Series};
@@ -98,25 +100,32 @@ fn with_facts<T>(
 
 fn sample(context: &Context, sampling: Sampling, memo: &SampleMemo) -> Result<(Spectra, Sketch)> {
     context.enter(0, SAMPLE);
-    let (team, nodes) = (context.team, context.team.size() as u64);
-    let expected_windows = context.reads.summary.kmers(CENTRE_LENGTH) / sampling.one_in();
-    let buckets_per_node = 1 + expected_windows / nodes / WINDOWS_PER_BUCKET;
+    let (team, sampled) = (context.team, memo.sampled_by_team(context)?);
+    let find = |finder: &mut Finder, number, batch: &Batch| {
+        Ok(memo.add(number, finder.find(batch, sampling, team.pool())?, team.pool())?)
+    };
+    context.scan_reads(|number| !sampled.contains(number), Finder::default, find)?;
+    let expected = context.reads.summary.kmers(CENTRE_LENGTH) / sampling.one_in();
+    team.all_reduce(count_windows(team, &memo.windows(), expected)?, merge)
+}
 
-    let sampled = memo.sampled_by_team(context)?;
-    let tools = <(Vec<_>, CentreCounts)>::default;
-    context.scan_reads(
-        |number| !sampled.contains(number),
-        tools,
-        |(spans, kept), number, batch| {
-            let mut found = Windows::default();
-            Window::find_all(batch.stretches(spans), sampling, |window| {
-                if kept.is_needed(&window) { found.append(&window.to_bytes(), team.pool()) } else { Ok(()) }
-            })?;
-            Ok(memo.add(number, found, team.pool())?)
-        },
-    )?;
-    let buckets = send_to_owners(team, &memo.windows(), buckets_per_node)?;
+/// One thread's tools for finding windows.
+#[derive(Default)]
+pub(crate) struct Finder(Vec<Range<u32>>, CentreCounts);
 
+impl Finder {
+    pub fn find(&mut self, batch: &Batch, sampling: Sampling, pool: &Arc<Pool>) -> io::Result<Windows> {
+        let (Self(spans, kept), mut found) = (self, Windows::default());
+        Window::find_all(batch.stretches(spans), sampling, |window| {
+            if kept.is_needed(&window) { found.append(&window.to_bytes(), pool) } else { Ok(()) }
+        })?;
+        Ok(found)
+    }
+}
+
+/// Counts the centres that this node owns, among about so many `expected` windows of all nodes. The whole team must call this.
+pub(crate) fn count_windows(team: &Team, found: &Windows, expected: u64) -> Result<(Spectra, Sketch)> {
+    let buckets = send_to_owners(team, found, 1 + expected / team.size() as u64 / WINDOWS_PER_BUCKET)?;
     let count = |bucket| {
         let mut windows = Vec::new();
         buckets.drain(bucket, |bytes| {
@@ -125,9 +134,11 @@ fn sample(context: &Context, sampling: Sampling, memo: &SampleMemo) -> Result<(S
         })?;
         Ok((Spectra::of(&mut windows), Sketch::of(&windows)))
     };
-    let merge = |a: (Spectra, Sketch), b: (Spectra, Sketch)| (a.0.merge(b.0), a.1.merge(b.1));
-    let own = team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Default::default(), merge);
-    team.all_reduce(own, merge)
+    Ok(team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Default::default(), merge))
+}
+
+fn merge(a: (Spectra, Sketch), b: (Spectra, Sketch)) -> (Spectra, Sketch) {
+    (a.0.merge(b.0), a.1.merge(b.1))
 }
 
 /// Sends this node's windows to the buckets of their owners.

@@ -49,6 +49,15 @@ impl Inbox {
         Self { bins: Bins::new(plan, shards, pool), had, unbinned, filled, is_spoilt: AtomicBool::new(false) }
     }
 
+    /// An inbox whose bins already have the messages of some of its batches.
+    pub fn resumed(bins: Bins, batches: usize, arrived: &FixedBitSet) -> io::Result<Self> {
+        let mut had = FixedBitSet::with_capacity(QUARTERS * batches);
+        arrived.ones().for_each(|batch| had.insert_range(QUARTERS * batch..QUARTERS * (batch + 1)));
+        bins.flush()?;
+        let (unbinned, filled) = (had.count_zeroes(..).into(), SetOnce::new_with(had.is_full().then_some(())));
+        Ok(Self { bins, had: Mutex::new(had), unbinned, filled, is_spoilt: AtomicBool::new(false) })
+    }
+
     /// Saves memory by merging equal super-k-mers that have arrived so far, in the bins where that pays.
     pub fn condense<const W: usize>(&self, counter: &mut Counter<W>) -> io::Result<()> {
         counter.condense(&self.bins).inspect_err(|_| self.is_spoilt.store(true, Relaxed))

@@ -12,6 +12,8 @@
 //! and repeats these steps only for the shards that nobody has.
 
 mod apportion;
+mod early;
+mod extrapolation;
 mod inbox;
 mod input;
 mod list;
@@ -28,6 +30,7 @@ mod table;
 mod tables;
 mod waves;
 
+pub use self::early::{EarlyStart, HeadStart, ReadSoFar};
 pub(crate) use self::input::Input;
 pub use self::list::KmerList;
 pub(crate) use self::pace::revise_shares;

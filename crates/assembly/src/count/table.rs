@@ -10,6 +10,7 @@ use thresh_graph::{Compactor, Fragments};
 use thresh_rules::{Options, RoundSpec, Rules};
 use thresh_table::{Plan, Shard, Tally};
 
+use super::early::HeadStart;
 use super::inbox::Inbox;
 use super::input::Input;
 use super::list::KmerList;
@@ -36,6 +37,8 @@ pub(crate) struct Table {
     /// Each inbox, with those of its shards that have not been counted yet.
     pub(super) inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
     pub(super) sealed: BTreeMap<u32, Sealed>,
+    /// What the present team has scattered during the reading, for the next round.
+    pub(super) head_start: Option<HeadStart>,
 }
 
 /// The result of counting, which is the same on every node.
@@ -125,10 +128,16 @@ impl Table {
         let (context, team) = (input.context, input.context.team);
         // The table of the round before goes first, so that its memory is free when the scatter begins.
         let subject = (digest(&(input.digest(), sealer.min_count())), k);
+        let head_start = self.head_start.take();
         if self.subject != subject {
             *self = Self { subject, ..Self::default() };
         }
         context.enter(k, Phase::SCATTER);
+        let resumed = head_start.map_or(Ok(None), |it| it.resume(input, k))?;
+        let has_head_start = resumed.is_some();
+        if let Some((plan, inboxes)) = resumed {
+            *self = Self { subject, plan: Some(plan), inboxes, ..Self::default() };
+        }
         let (plan, mut inventories) = self.take_inventory(input, k)?;
         let find = || SavedTasks::find(context, digest(&(self.subject, &plan, context.options)));
         let mut saved = sealer.keeps_little().then(find).transpose()?;
@@ -138,7 +147,8 @@ impl Table {
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         // The jobs that are worth a trial are also those that gain from waves, and have the memory for them.
         // A fault drops what is held for later waves, though.
-        let in_waves = !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?;
+        let in_waves =
+            has_head_start || !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?;
         let shares = Vec::from_iter(team.shares().all().map(u64::from));
         let placement = placement::place(&inventories, &weights, &shares, if in_waves { &WAVE_OF_SHARD } else { &[0] });
         self.take_on(input, &plan, &placement)?;

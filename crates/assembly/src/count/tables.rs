@@ -9,6 +9,7 @@ use thresh_exchange::Result;
 use thresh_rules::RoundSpec;
 use thresh_table::{Plan, Shard};
 
+use super::early::HeadStart;
 use super::input::Input;
 use super::list::KmerList;
 use super::table::Table;
@@ -61,6 +62,11 @@ impl Tables {
     /// Drops this node's served shards, because some can no longer be read. They are then counted again.
     pub fn discard_served(&self) {
         self.served.take();
+    }
+
+    /// Gives the next round what this team has scattered early, or takes back what an earlier one has.
+    pub fn set_head_start(&self, head_start: Option<HeadStart>) {
+        self.current.borrow_mut().head_start = head_start;
     }
 
     /// The round whose table is served, if there is one.

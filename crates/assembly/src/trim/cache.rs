@@ -56,7 +56,7 @@ impl TailCache {
     }
 
     /// Gives the batch without its tails.
-    pub(super) fn trim(&self, batch: &Batch, given_as: GivenAs, memory: u64) -> Batch {
+    pub(crate) fn trim(&self, batch: &Batch, given_as: GivenAs, memory: u64) -> Batch {
         let Some(known) = self.known(batch.digest(), given_as) else { return self.find(batch, given_as, memory).0 };
         let (tails, mut end): (Vec<(u32, u32)>, _) =
             (postcard::from_bytes(&known.tails).expect("it was encoded here"), 0);

@@ -60,6 +60,7 @@ struct Pooled {
 /// Runs the job as far as this team can take it.
 pub(crate) fn run(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache) -> Result<()> {
     let result = run_steps(context, bindings, cache);
+    cache.pooled.tables.set_head_start(None);
     // An error of this node's own may mean that something which it has spilled cannot be read back.
     if matches!(result, Err(Interrupted::Local(_))) {
         cache.pooled = Pooled::default();
@@ -83,10 +84,11 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let set_aside = |reads| preflight::set_aside_memory(&member.team, &node.config, updates, reporter, reads);
     drop(set_aside(None)?);
     phases.enter(0, Phase::INGEST);
-    let reads = context.ingest().run(bindings, &mut cache.files, &cache.tails)?;
+    let (reads, head_start) = context.ingest().run(bindings, &mut cache.files, &cache.tails)?;
     reporter.have_all_reads();
     node.attempts.fetch_add(1, Relaxed);
     let reads = if spec.options.single { reads.unpaired() } else { reads };
+    cache.pooled.tables.set_head_start(head_start.filter(|_| !reads.is_unpaired));
     let _unforeseen = set_aside(Some(&reads))?;
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), context.open_checkpoints()?);
     reporter.hand_over(true);

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::MutexGuard;
-use thresh_reads::Batch;
+use thresh_reads::{Batch, Summary};
 
 use super::segment::{self, is_damage};
 use super::{Replica, State, Store};
@@ -25,6 +25,11 @@ impl Store {
         let state = self.state.lock();
         let mut versions = state.visible(id..=id);
         versions.next().filter(|_| versions.next().is_none()).map(|replica| replica.version.digest)
+    }
+
+    /// The totals of one version of a batch, if it is listed.
+    pub fn summary(&self, version: BatchVersion) -> Option<Arc<Summary>> {
+        Some(self.state.lock().replicas.get(&(version.id, version.digest))?.summary.clone())
     }
 
     /// Reads one version of a batch, and verifies its checksum.

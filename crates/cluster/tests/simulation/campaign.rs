@@ -20,6 +20,9 @@ use crate::{entropy, scenarios, schedule};
 const ORDER: &str = "THRESH_SIMULATION_ORDER";
 /// The entry in a tally that shows whether seeds still draw the same jobs and faults.
 pub const CHECKSUM_OF_DRAWS: &str = "checksum of the jobs and faults";
+pub const HEAD_STARTS: &str = "rounds that went on from an early scatter";
+pub const TAKEOVERS: &str = "readers whose files were taken over";
+pub const WRONG_GUESSES: &str = "early scatters at another k";
 const VERDICT_MARK: &str = "verdict: ";
 /// Real seconds, after which a child is taken to be deadlocked. A seed takes a thousandth of that.
 const WATCHDOG: u32 = 300;
@@ -70,6 +73,8 @@ pub enum Run {
     Standby,
     /// Like `Paired`, but Hi-C or a relative orders the contigs, and the faults are aimed at that.
     Chromosomes,
+    /// Hosts read their own files, and most begin the scatter while the last still read.
+    LateReaders,
     /// Run the scenario of this name.
     Scripted(String),
 }
@@ -211,6 +216,12 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         workload.first_closing = std::time::Duration::from_secs(50);
         schedule = schedule::draw_losses_of_copies();
     }
+    if let Run::LateReaders = how {
+        workload.outs().iter().for_each(|out| std::fs::remove_dir(out).unwrap());
+        workload = Workload::with_late_readers();
+        schedule::add_partial_faults(&mut schedule);
+        schedule::delay_in_ingest(&mut schedule);
+    }
     if let Run::Standby = how {
         schedule::prolong_standby(&mut schedule);
     }
@@ -231,6 +242,12 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         judge.count(CHECKSUM_OF_DRAWS, crc32fast::hash(&drawn) as usize);
     }
     log_if_asked(&judge);
+    if let Run::LateReaders = how {
+        count_late_readers(&judge);
+        let (late, millis) = (fastrand::usize(..judge.workload.nodes()), entropy::pick(&[5, 15, 40]));
+        judge.disk(late).set_ailment(Some(Ailment::Slow(millis)));
+        judge.note_struck(vec![late]);
+    }
     let Workload { spec, pause_limit, inputs, racks, .. } = &*judge.workload;
     let inputs: Vec<_> = inputs.iter().map(|it| (&it.declared.name, it.named_by, it.batches.len())).collect();
     tracing::info!("{spec:?}, {inputs:?}, in racks {racks:?}, pausing for up to {pause_limit:?}");
@@ -270,6 +287,24 @@ pub fn log_if_asked(judge: &Arc<Judge>) {
     std::thread::spawn(|| tracing_subscriber::registry().with(format.with_timer(Clock)).with(filter).init())
         .join()
         .unwrap();
+}
+
+/// Tallies what the log says of late readers, unless a log has been asked for.
+fn count_late_readers(judge: &Arc<Judge>) {
+    use tracing_subscriber::prelude::*;
+    struct Tally(Arc<Judge>);
+    impl<S: tracing::Subscriber> tracing_subscriber::Layer<S> for Tally {
+        fn on_event(&self, event: &tracing::Event, _: tracing_subscriber::layer::Context<S>) {
+            let line = format!("{event:?}");
+            self.0.count(HEAD_STARTS, usize::from(line.contains("batches were sent") && !line.contains(" 0 of ")));
+            self.0.count(TAKEOVERS, usize::from(line.contains("take over its files")));
+            self.0.count(WRONG_GUESSES, usize::from(line.contains("are not those that are counted")));
+        }
+    }
+    let filter: tracing_subscriber::filter::Targets =
+        "thresh_assembly::count::early,thresh_cluster::job::ingest".parse().unwrap();
+    let tally = Tally(judge.clone());
+    drop(std::thread::spawn(|| tracing_subscriber::registry().with(tally).with(filter).try_init()).join().unwrap());
 }
 
 /// The judge whose time the log gives.

@@ -36,6 +36,26 @@ pub fn pair_up(workload: &mut Workload) {
     (workload.inputs, workload.reads) = (inputs, pairs.concat());
 }
 
+/// Gives each node a compressed lane of its own. One is half as large again as the others, so that its reader is mostly late.
+pub fn give_each_node_a_lane(workload: &mut Workload) {
+    let (pairs, nodes, are_paired) = (draw_pairs(), workload.nodes(), !one_in(4));
+    let only_files = JobSpec { peers: workload.spec.peers[..1].to_vec(), ..workload.spec.clone() };
+    let (each, first) = (2 * pairs.len() / (2 * nodes + 1), fastrand::usize(..nodes));
+    let lane = |number: usize| {
+        let share = &pairs[number * each..if number + 1 < nodes { (number + 1) * each } else { pairs.len() }];
+        Input {
+            named_by: Some((first + number) % nodes),
+            ..lane_of(number, share, are_paired, &only_files, (true, 300))
+        }
+    };
+    let batch =
+        if are_paired { Batch::from_pairs(pairs.clone(), true) } else { Batch::from_reads(pairs.concat(), true) };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    workload.expected =
+        pool.install(|| thresh_reference::assemble(&Reads::from_batches(vec![batch]), &workload.spec.options));
+    (workload.inputs, workload.reads) = ((0..nodes).map(lane).collect(), pairs.concat());
+}
+
 /// Gives the workload a lane of ordinary reads, and one or two libraries of mate pairs that span the stretches which no read
 /// has. One library in four is not declared as such.
 pub fn pair_up_with_mate_pairs(workload: &mut Workload) {
@@ -215,7 +235,16 @@ fn draw_lane(number: usize, pairs: &[Pair], are_paired: bool, spec: &JobSpec) ->
 
 /// Its batches are `scale` times as large.
 pub fn draw_scaled_lane(number: usize, pairs: &[Pair], are_paired: bool, spec: &JobSpec, scale: u64) -> Input {
-    let (is_compressed, batch_size) = (one_in(2), scale * pick(&[300, 700, 2000]));
+    lane_of(number, pairs, are_paired, spec, (one_in(2), scale * pick(&[300, 700, 2000])))
+}
+
+fn lane_of(
+    number: usize,
+    pairs: &[Pair],
+    are_paired: bool,
+    spec: &JobSpec,
+    (is_compressed, batch_size): (bool, u64),
+) -> Input {
     let write = |mates: &[usize]| {
         let record = |(index, pair): (usize, &Pair)| {
             let records =

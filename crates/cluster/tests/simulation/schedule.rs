@@ -249,6 +249,15 @@ pub fn aim_at(phases: &[Phase], faults: &mut [Fault]) {
     }
 }
 
+/// Lets the faults that wait for the start or for ingest come later in that, so that the first team mostly gets to its last readers.
+pub fn delay_in_ingest(faults: &mut [Fault]) {
+    for fault in faults {
+        if let Trigger::During { phase: Phase::START | Phase::INGEST, .. } = fault.trigger {
+            fault.trigger = Trigger::During { phase: Phase::INGEST, odds: pick(&[100, 300]) };
+        }
+    }
+}
+
 fn draw_fault(follows: bool) -> Fault {
     let kind = if one_in(4) { pick(&[Kind::Kill, Kind::PowerLoss, Kind::Pause]) } else { pick(&Kind::BASIC) };
     let is_wide = one_in(if kind.destroys_data() { 6 } else { 2 });

@@ -83,6 +83,22 @@ impl Workload {
         workload
     }
 
+    /// A job of peers on five to ten hosts, which has the links and the memory to begin while its last files are read.
+    pub fn with_late_readers() -> Self {
+        let mut workload = Self::streamed(&Vec::from_iter(0..fastrand::usize(5..=10)));
+        (workload.spec.own_inputs, workload.spec.group_shards) = (true, pick(&[None, Some(4)]));
+        (workload.memory, workload.send_budget) = (pick(&[76 << 20, 1 << 30]), pick(&[4 << 10, 1 << 20]));
+        if one_in(4) {
+            workload.share_file();
+        } else {
+            crate::lanes::give_each_node_a_lane(&mut workload);
+            let are_shared = one_in(4);
+            workload.inputs.iter_mut().for_each(|it| it.named_by = it.named_by.filter(|_| !are_shared));
+        }
+        workload.draw_threads();
+        workload
+    }
+
     pub fn serve(&mut self) {
         (self.spec.serve, self.spec.options.trim) = (true, false);
         self.expected = assemble(&self.reads, &self.spec.options);

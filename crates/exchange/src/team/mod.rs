@@ -2,6 +2,7 @@
 //! other nodes are in `collectives`.
 
 mod behind;
+mod beside;
 mod collectives;
 mod conversation;
 mod riders;
@@ -167,6 +168,11 @@ impl Team {
     /// The nodes that this one has a connection to.
     pub fn peers(&self) -> impl ExactSizeIterator<Item = usize> {
         self.switch.ports.iter().map(|port| port.peer)
+    }
+
+    /// Whether the messages of a full exchange are not relayed. It is the same on all nodes.
+    pub fn is_direct(&self) -> bool {
+        !self.switch.grid.is_relayed()
     }
 
     /// Where this team's traffic is counted.

@@ -16,6 +16,8 @@ use crate::source::{FileFacts, Source, SourceId};
 const MOST_SAVED: f64 = 1.5;
 /// A load within this many batches of the mean counts as even, since batches cannot be divided.
 const SPARE_BATCHES: u64 = 2;
+/// A file is small if each thread has the text of so many to read.
+const SMALL_FILES_PER_THREAD: u64 = 4;
 /// How many threads that read gzip slices it takes to match one that reads a file alone: if each has a file to itself,
 /// and if they share files and so inflate them twice. Both include the waiting in supersteps (`journal/slices.md`).
 const THREADS_WITH_OWN_FILES: f64 = 1.6;
@@ -30,6 +32,13 @@ pub(super) enum ReadTask {
     Whole { source: usize },
 }
 
+impl ReadTask {
+    pub fn source(&self) -> usize {
+        let (&Self::Whole { source } | &Self::Batch { source, .. }) = self;
+        source
+    }
+}
+
 /// Who reads what.
 pub(super) struct Assignment {
     /// The sources that the team reads together: the index of each, and the ranks that read it.
@@ -38,6 +47,8 @@ pub(super) struct Assignment {
     pub tasks: Vec<Vec<ReadTask>>,
     /// For each rank, how many times an even share of all sources that is, rounded up.
     pub shares: Vec<usize>,
+    /// For each rank, about the size of that text.
+    pub text_bytes: Vec<u64>,
 }
 
 /// The team that is to read.
@@ -67,35 +78,43 @@ struct Load {
 }
 
 impl Assignment {
-    /// Assigns all missing batches that some member can read. The sources in `unsliceable` have failed in slices.
+    /// Assigns all missing batches that some member can read. The sources in `unsliceable` have failed in slices, and the
+    /// ranks that have been `relieved` for being slow read only what no other can.
     pub fn new(
         sources: &[Source],
         inventories: &[BatchInventory],
         unsliceable: &BTreeSet<SourceId>,
+        relieved: &[usize],
         members: &Members,
     ) -> Self {
         let readable = sources.iter().zip(inventories).enumerate().filter_map(|(index, (source, inventory))| {
             let (sick, fit): (Vec<_>, Vec<_>) = inventory.readers().partition(|rank| members.suppliers.contains(rank));
+            let (slow, fast): (Vec<_>, Vec<_>) = fit.into_iter().partition(|rank| relieved.contains(rank));
             let readable = Readable {
                 index,
                 source,
                 facts: source.facts()?,
                 inventory,
-                readers: if fit.is_empty() { sick } else { fit },
+                readers: [fast, slow, sick].into_iter().find(|it| !it.is_empty())?,
             };
-            (!inventory.is_complete() && !readable.readers.is_empty()).then_some(readable)
+            (!inventory.is_complete()).then_some(readable)
         });
         // A supplier may be gone at any moment, so what only it can read does not wait for the rest.
         let (urgent, others): (Vec<_>, Vec<_>) =
             readable.partition(|file| members.suppliers.contains(&file.readers[0]));
-        let readable = if urgent.is_empty() { others } else { urgent }.into_iter();
+        let readable = if urgent.is_empty() { others } else { urgent };
+        let text_bytes: u64 = readable.iter().map(|file| file.facts.likely_text_bytes).sum();
+        let small_bytes = text_bytes / members.threads.iter().sum::<usize>() as u64 / SMALL_FILES_PER_THREAD;
         let can_be_sliced = |file: &Readable| !unsliceable.contains(&file.source.id);
         // A member that reads alone has only one thread for each uncompressed file of mates, and after a fault it has
-        // to inflate a compressed file again from its start.
-        let needs_slices =
-            |file: &Readable| file.facts.batches.is_none() && (!file.facts.is_compressed || !file.inventory.is_blank());
+        // to inflate a compressed file again from its start. Neither matters for one of many small files.
+        let needs_slices = |Readable { facts, inventory, .. }: &Readable| {
+            facts.batches.is_none()
+                && (!facts.is_compressed || !inventory.is_blank())
+                && facts.likely_text_bytes > small_bytes
+        };
         let (mut sliced, mut alone): (Vec<_>, Vec<_>) =
-            readable.partition(|file| can_be_sliced(file) && needs_slices(file));
+            readable.into_iter().partition(|file| can_be_sliced(file) && needs_slices(file));
 
         // Files that cannot be divided are placed first, from the largest down.
         alone.sort_by_key(|file| (file.facts.batches.is_some(), Reverse(file.facts.size)));
@@ -108,7 +127,13 @@ impl Assignment {
         let all: u64 = sources.iter().filter_map(Source::facts).map(|facts| 1 + facts.likely_text_bytes).sum();
         let shares =
             loads.iter().map(|it| (it.text_bytes * loads.len() as u64).div_ceil(all.max(1)) as usize).collect();
-        Self { sliced, shares, tasks: loads.into_iter().map(|load| load.tasks).collect() }
+        let text_bytes = loads.iter().map(|it| it.text_bytes).collect();
+        Self { sliced, shares, text_bytes, tasks: loads.into_iter().map(|load| load.tasks).collect() }
+    }
+
+    /// The number of the ranks that read anything alone.
+    pub fn readers(&self) -> usize {
+        self.tasks.iter().filter(|it| !it.is_empty()).count()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -212,7 +237,7 @@ mod tests {
                 .unwrap()
         };
         let inventories: Vec<_> = sources.iter().map(inventory).collect();
-        Assignment::new(&sources, &inventories, &BTreeSet::new(), members)
+        Assignment::new(&sources, &inventories, &BTreeSet::new(), &[], members)
     }
 
     /// Returns whether such lanes, which every node can see, are read in slices.
@@ -226,8 +251,10 @@ mod tests {
         let members = Members { threads: vec![1; 3], suppliers: vec![2] };
         let Assignment { sliced, tasks, .. } =
             assign(2, &Pairing::SINGLE, &members, |rank, lane| lane == 0 || rank == 2);
-        let source = |&(ReadTask::Whole { source } | ReadTask::Batch { source, .. }): &ReadTask| source;
-        assert_eq!(Vec::from_iter(sliced.iter().map(|it| it.0).chain(tasks.iter().flatten().map(source))), [1]);
+        assert_eq!(
+            Vec::from_iter(sliced.iter().map(|it| it.0).chain(tasks.iter().flatten().map(ReadTask::source))),
+            [1]
+        );
     }
 
     #[test]

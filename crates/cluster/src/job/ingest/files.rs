@@ -1,7 +1,9 @@
 //! Reads the files that have been assigned to this member, alone or with its team, and saves their batches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use thresh_assembly::TailCache;
 use thresh_exchange::{Interrupted, Result};
@@ -11,6 +13,7 @@ use thresh_slices::AccessPoints;
 use super::assign::ReadTask;
 use super::batch_writer::BatchWriter;
 use super::inventory::BatchInventory;
+use super::late_readers::OwnBatches;
 use super::read_failures::ReadFailures;
 use super::rereading::Rereading;
 use super::whole::{WholeReader, estimate_batches};
@@ -30,17 +33,18 @@ pub(super) struct FileReader<'a> {
     pub whole: WholeReader<'a>,
     pub sources: &'a [Source],
     pub inventories: &'a [BatchInventory],
-    /// This member's inputs, as it saw them when the inventories were taken.
-    pub files: &'a [Declared],
+    /// This member's inputs, as it saw them when the inventories were taken, by their names.
+    pub files: BTreeMap<&'a str, &'a Declared>,
     pub stamper: Stamper,
     pub tails: &'a TailCache,
     pub read_failures: &'a ReadFailures,
     pub rereading: Rereading<'a>,
     pub writer: BatchWriter<'a>,
     /// Where the further replicas go of what it reads alone.
-    pub placement: Placement,
+    pub placement: Arc<Placement>,
     /// The same of what it reads with others.
-    pub placement_for_slices: Placement,
+    pub placement_for_slices: Arc<Placement>,
+    pub own_batches: OwnBatches,
 }
 
 impl FileReader<'_> {
@@ -96,8 +100,8 @@ impl FileReader<'_> {
         Ok(unsliceable)
     }
 
-    /// Runs this member's own tasks.
-    pub fn read_alone(&self, tasks: &[ReadTask]) -> Result<()> {
+    /// Runs this member's own tasks, until it `is_relieved` of the rest.
+    pub fn read_alone(&self, tasks: &[ReadTask], is_relieved: &AtomicBool) -> Result<()> {
         let (team, sources) = (&*self.member.team, self.sources);
         let (mut batches, mut wholes, inputs) = (Vec::new(), Vec::new(), OpenInputs::for_threads(team.threads()));
         for &task in tasks {
@@ -111,7 +115,13 @@ impl FileReader<'_> {
         let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
         team.map(wholes, |source| {
             let stop = |error| self.interrupt(source, error, 0..u64::MAX);
+            if is_relieved.load(Relaxed) {
+                return Ok(());
+            }
             self.whole.read(&sources[source], threads, stop, |ordinal, batch| {
+                if is_relieved.load(Relaxed) {
+                    return Ok(ControlFlow::Break(()));
+                }
                 self.ensure_unmodified(source)?;
                 if !self.inventories[source].holds(ordinal) {
                     return self.save(&self.placement, source, ordinal, batch).map(ControlFlow::Continue);
@@ -124,6 +134,9 @@ impl FileReader<'_> {
         })?;
         self.reporter.expect(batches.len());
         let read_batch = |scratch: &mut Scratch, index: usize| {
+            if is_relieved.load(Relaxed) {
+                return Ok(());
+            }
             let (source, ordinal) = batches[index];
             let size = sources[source].declared.batch_size;
             let stop = |error| self.interrupt(source, error, ordinal * size..(ordinal + 1) * size);
@@ -138,17 +151,19 @@ impl FileReader<'_> {
     }
 
     /// Waits until the second replicas of all batches that this member has saved have arrived.
-    pub fn finish(self) -> Result<()> {
+    pub fn finish(&self) -> Result<()> {
         self.writer.finish()
     }
 
-    fn save(&self, placement: &Placement, source: usize, ordinal: u64, batch: Batch) -> Result<()> {
+    fn save(&self, placement: &Arc<Placement>, source: usize, ordinal: u64, batch: Batch) -> Result<()> {
         let stamp = self.inventories[source].stamp_to_read().expect("a file that is being read has readers");
         let origin = stamp.as_origin(self.inventories[source].has_alignments);
-        self.writer.save(placement, BatchId { source: self.sources[source].id, ordinal }, origin, batch.clone())?;
+        let (id, given_as) =
+            (BatchId { source: self.sources[source].id, ordinal }, self.sources[source].declared.pairing.given_as);
+        self.own_batches.add(self.writer.save(placement, id, origin, batch.clone())?, given_as);
         self.observer.note_batch(batch.bytes().len());
         if self.config.spec.options.trim {
-            self.tails.prepare(&batch, self.sources[source].declared.pairing.given_as, self.config.memory);
+            self.tails.prepare(&batch, given_as, self.config.memory);
         }
         Ok(())
     }
@@ -166,7 +181,7 @@ impl FileReader<'_> {
     /// then be from another version. The next epoch reads the files through to find out whether they really differ.
     fn ensure_unmodified(&self, source: usize) -> Result<()> {
         let source = &self.sources[source];
-        match self.files.iter().find(|file| file.name == source.declared.name).map(|file| &file.kind) {
+        match self.files.get(source.declared.name.as_str()).map(|file| &file.kind) {
             Some(SourceKind::File(facts)) if !facts.are_current(&source.declared.files(), self.stamper) => {
                 Err(Interrupted::Local(format!("{source} was modified or moved while it was being read")))
             }

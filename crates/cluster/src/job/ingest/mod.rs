@@ -13,7 +13,9 @@ mod compare;
 mod division;
 mod files;
 mod inventory;
+mod late_readers;
 mod numbering;
+mod outlook;
 mod overlaps;
 mod read_failures;
 mod reconcile;
@@ -27,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_assembly::TailCache;
+use thresh_assembly::{HeadStart, TailCache};
 use thresh_exchange::Result;
 use thresh_reads::{Stamp, Stamper};
 use thresh_slices::AccessPoints;
@@ -38,6 +40,7 @@ use self::batch_writer::BatchWriter;
 use self::compare::{Unchanged, find_uncompared_file};
 use self::files::FileReader;
 use self::inventory::{BatchInventory, shortfall};
+use self::late_readers::Begun;
 pub(super) use self::numbering::Reads;
 use self::numbering::{number_batches, provenance, read_lane};
 use self::read_failures::ReadFailures;
@@ -90,7 +93,12 @@ pub(super) struct Ingest<'a> {
 
 impl Ingest<'_> {
     /// Returns once every source is complete, however long that takes. The whole team must call this.
-    pub fn run(&self, bindings: StreamBindings, cache: &mut FileCache, tails: &TailCache) -> Result<Reads> {
+    pub fn run(
+        &self,
+        bindings: StreamBindings,
+        cache: &mut FileCache,
+        tails: &TailCache,
+    ) -> Result<(Reads, Option<HeadStart>)> {
         let (mut files, mut bindings, mut is_checked) = (self.config.inputs.clone(), Some(bindings), false);
         let team = &*self.member.team;
         let (mut unsliceable, mut compared) = (BTreeSet::new(), BTreeSet::new());
@@ -98,6 +106,7 @@ impl Ingest<'_> {
         let mut lacking = Vec::new();
         // The ranks that are sent any, and have yet to be told to sync them.
         let mut targets = BTreeSet::new();
+        let (mut begun, mut relieved) = (None::<Begun>, Vec::new());
         loop {
             let sources = self.updates.sources();
             let Some((replicas, inventories, members)) = self.take_inventory(&sources, &mut files, cache)? else {
@@ -159,10 +168,12 @@ impl Ingest<'_> {
                     let pairs_nothing = self.config.spec.options.single;
                     let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);
                     self.finish_saving(lacking, targets, replicas.iter().map(|it| it.bytes).max().unwrap_or(0));
-                    return Ok(number_batches(&sources, &replicas, reconciled, provenance));
+                    let reads = number_batches(&sources, &replicas, reconciled, provenance);
+                    let head_start = begun.map(|it| it.numbered(&reads, self.store));
+                    return Ok((reads, head_start));
                 }
             }
-            let assignment = Assignment::new(&sources, &inventories, &unsliceable, &members);
+            let assignment = Assignment::new(&sources, &inventories, &unsliceable, &relieved, &members);
             let mut readers = assignment.sliced.iter().flat_map(|(_, readers)| readers);
             if assignment.tasks[team.rank()].is_empty() && readers.all(|&reader| reader != team.rank()) {
                 self.reporter.hand_over(false);
@@ -181,21 +192,23 @@ impl Ingest<'_> {
                     whole: self.whole_reader(),
                     sources: &sources,
                     inventories: &inventories,
-                    files: &files,
+                    files: files.iter().rev().map(|it| (it.name.as_str(), it)).collect(),
                     stamper: self.stamper,
                     tails,
                     read_failures: &cache.read_failures,
                     rereading: Rereading::new(self, &sources, &inventories, &replicas)?,
-                    writer: self.batch_writer(),
-                    placement: self.member.placement_for_reader(assignment.shares[team.rank()]),
-                    placement_for_slices: self.member.by_threads(self.member.placement.clone()),
+                    writer: self.batch_writer().with_queue(self.spare_memory(&assignment)),
+                    placement: self.member.placement_for_reader(assignment.shares[team.rank()]).into(),
+                    placement_for_slices: self.member.by_threads(self.member.placement.clone()).into(),
+                    own_batches: Default::default(),
                 };
                 for source in reader.read_together(&assignment.sliced, &mut cache.access_points)? {
                     cache.under_way.remove(&source);
                     unsliceable.insert(source);
                 }
-                reader.read_alone(&assignment.tasks[self.member.team.rank()])?;
-                reader.finish()?;
+                let aftermath = self.read_own(reader, &assignment)?;
+                begun = aftermath.begun.or(begun);
+                relieved.extend(aftermath.relieved);
                 // Each reader lists what it has read in the next inventory, unless it is a supplier that keeps none of it.
                 if members.suppliers.is_empty() {
                     continue;
@@ -330,6 +343,12 @@ impl Ingest<'_> {
                 && latest.arguments.iter().all(|it| it.awaited_pipes.is_empty())
         };
         self.updates.wait_for(&self.member.team, are_closed)
+    }
+
+    /// What the reading leaves free. Slices take all of it, and so may what an earlier team has left in the pool.
+    fn spare_memory(&self, assignment: &Assignment) -> u64 {
+        let is_free = assignment.sliced.is_empty() && !self.member.follows_another_team;
+        if is_free { self.config.workload(0).spare_for_pipes(self.config.memory) / 2 } else { 0 }
     }
 
     fn batch_writer(&self) -> BatchWriter<'_> {

@@ -37,6 +37,11 @@ pub(in crate::job) struct Reads {
 }
 
 impl Reads {
+    /// The number of each batch that this member holds.
+    pub fn held_numbers(&self) -> BTreeMap<BatchId, usize> {
+        self.to_scan.iter().chain(self.to_assist.iter().map(|it| &it.0)).map(|it| (it.id, it.number)).collect()
+    }
+
     /// The same reads without their pairing. A client may submit pairs to any job, and an earlier job may have saved some.
     pub fn unpaired(mut self) -> Self {
         if self.summary.pairs > 0 {

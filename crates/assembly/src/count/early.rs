@@ -1,0 +1,225 @@
+//! Begins the first scatter while a few members are still reading their files.
+//!
+//! The others then have nothing to do, and yet k is not known, since it depends on all reads. So they guess it from those that they
+//! have read, make a plan, and scatter those batches until the last reader is done. That is one step, so either each of them has
+//! reached all bins exactly once, or the team is interrupted and the bins are dropped.
+//!
+//! Nothing is counted here. The first round [takes the bins over](HeadStart::resume) as inboxes that lack the other batches, but only
+//! if it has the same k, and every batch that was sent is among the job's final ones. Otherwise it begins afresh.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use fixedbitset::FixedBitSet;
+use parking_lot::Mutex;
+use thresh_dna::with_width;
+use thresh_exchange::{Result, Sink, Team};
+use thresh_reads::{Batch, Summary};
+use thresh_rules::library::{GivenAs, ReadLengths};
+use thresh_rules::{Options, ReadFacts, Sampling, Series};
+use thresh_table::{Bins, Counter, Cutter, Origin, Plan, Routes, Spectra};
+
+use super::extrapolation::extrapolate;
+use super::inbox::Inbox;
+use super::input::Input;
+use super::parts::{part, parts_of};
+use super::placement::{self, Inventory, ShardSource};
+use super::sample::PlanSampler;
+use super::waves::WAVE_OF_SHARD;
+use crate::reads::lengths_of;
+use crate::sample_memo::SampleMemo;
+use crate::series::{Finder, count_windows};
+use crate::trim::TailCache;
+
+/// The tag with which a member says that it has finished reading. Any other is the index of some bins.
+const HAS_READ: u64 = u64::MAX;
+
+/// What a member needs to begin early. The whole team must call each method.
+pub struct EarlyStart<'a> {
+    /// Its links must be direct.
+    pub team: &'a Team,
+    /// Those of the assembly.
+    pub options: &'a Options,
+    /// See [`Tuning::group_shards`](crate::Tuning::group_shards).
+    pub group_shards: Option<usize>,
+    /// The tails of the batches, and the memory of the node.
+    pub tails: (&'a TailCache, u64),
+    /// Gives one of the batches that this member has read, by its place among those.
+    pub read_back: &'a (dyn Fn(usize) -> io::Result<(Batch, GivenAs)> + Sync),
+}
+
+/// What the members that have finished reading have read together.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ReadSoFar {
+    /// The number of its batches.
+    pub batches: usize,
+    /// The number of its k-mers of the length of a centre.
+    pub centres: u64,
+    /// The job is likely to have so many times as many.
+    pub scale: f64,
+}
+
+/// The bins that an early scatter has partly filled on one node.
+pub struct HeadStart {
+    plan: Arc<Plan>,
+    /// Those of each wave, after their shards.
+    bins: Vec<(Vec<u32>, Bins)>,
+    /// The batches that this member has sent: at first their places among those that it has read, and then their numbers in the job.
+    /// It is `None` if one of them has none.
+    sent: Option<Vec<usize>>,
+}
+
+/// What one node receives in an early scatter.
+struct Arrivals {
+    bins: Vec<(Vec<u32>, Bins)>,
+    /// The late members that have yet to finish reading.
+    still_reading: AtomicUsize,
+}
+
+impl Sink for Arrivals {
+    fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
+        if tag != HAS_READ {
+            return self.bins[tag as usize].1.add(message);
+        }
+        self.still_reading.fetch_sub(1, Relaxed);
+        Ok(())
+    }
+}
+
+/// What k is guessed from.
+type Totals = (Spectra, Summary, ReadLengths);
+
+impl EarlyStart<'_> {
+    /// Guesses the first k and makes a plan, from so many `batches` of this member and those of the others.
+    pub fn plan(&self, batches: usize, so_far: ReadSoFar) -> Result<Plan> {
+        let (team, ReadSoFar { centres, scale, .. }, memo) = (self.team, so_far, SampleMemo::default());
+        let scaled = |count: u64| (count as f64 * scale) as u64;
+        let sampling = Sampling::new(scaled(centres));
+        let tools = <(Finder, Summary, ReadLengths)>::default;
+        let found = team.for_each(batches, tools, |(finder, summary, lengths), index| {
+            let (batch, given_as) = self.trimmed(index)?;
+            summary.merge(&batch.summary());
+            if given_as == GivenAs::Ordinary {
+                lengths.merge(&lengths_of(&batch));
+            }
+            if self.options.needs_sample() {
+                memo.add(index, finder.find(&batch, sampling, team.pool())?, team.pool())?;
+            }
+            Ok(())
+        })?;
+        let add = |(spectra, mut summary, mut lengths): Totals, more: Totals| {
+            summary.merge(&more.1);
+            lengths.merge(&more.2);
+            (spectra.merge(more.0), summary, lengths)
+        };
+        let (spectra, _) = count_windows(team, &memo.windows(), centres / sampling.one_in())?;
+        let own = found.into_iter().map(|(_, summary, lengths)| (Spectra::default(), summary, lengths));
+        let own = own.fold((spectra, Summary::default(), ReadLengths::default()), add);
+        let (spectra, summary, lengths) = team.all_reduce(own, add)?;
+
+        let (occurrences, sampled_spectrum) = (&|k| scaled(summary.kmers(k)), &|k| extrapolate(spectra.at(k), scale));
+        let pairs = if self.options.single { 0 } else { lengths.pairs_to_use() };
+        // The reads, the pairs and their mates count only by their ratios.
+        let facts = ReadFacts { reads: summary.reads, pairs, mates: lengths.mates, occurrences, sampled_spectrum };
+        let k = Series::choose(self.options, &facts).first_round().k;
+        let sampler = PlanSampler::new(team, k, occurrences(k), summary.bases, so_far.batches);
+        let chosen = Vec::from_iter((0..batches).step_by(sampler.batch_stride));
+        let add =
+            |sample: &mut _, index: usize| Ok(self.trimmed(chosen[index]).map(|it| sampler.add(sample, &it.0))?);
+        sampler.finish(team.for_each(chosen.len(), || sampler.empty(), add)?, self.group_shards)
+    }
+
+    /// Scatters this member's batches, as soon as it has read them all, until the `late` members have finished too.
+    /// `shares` are those of the shards, and `is_late` says whether this member is one of those. `finish_reading` waits for
+    /// its batches, and gives their number.
+    pub fn scatter(
+        &self,
+        plan: Plan,
+        shares: &[u64],
+        (late, is_late): (usize, bool),
+        finish_reading: impl FnOnce() -> Result<usize>,
+    ) -> Result<HeadStart> {
+        let (team, weights) = (self.team, Vec::from_iter((0..plan.shards() as u32).map(|it| plan.weight(it))));
+        let placement = placement::place(&vec![Inventory::default(); team.size()], &weights, shares, &WAVE_OF_SHARD);
+        let end_of = |&(owner, source): &(usize, ShardSource)| match source {
+            ShardSource::Incomplete(wave) => (owner, wave),
+            _ => unreachable!("nobody holds a shard yet"),
+        };
+        let mut ends = Vec::from_iter(placement.iter().map(end_of));
+        ends.sort_unstable();
+        ends.dedup();
+        let destinations = placement.iter().map(|it| ends.binary_search(&end_of(it)).ok().map(|at| at as u32));
+        let routes = Routes::new(&plan, &Vec::from_iter(destinations), ends.len());
+        let bins = ends.iter().filter(|it| it.0 == team.rank()).map(|&end| {
+            let shards = Vec::from_iter((0..).zip(&placement).filter(|it| end_of(it.1) == end).map(|it| it.0));
+            let bins = Bins::new(&plan, &shards, team.pool());
+            (shards, bins)
+        });
+        let arrivals = Arc::new(Arrivals { bins: bins.collect(), still_reading: late.into() });
+
+        let sent = Mutex::new(Vec::new());
+        team.exchange_into(arrivals.clone(), |post| {
+            let batches = finish_reading()?;
+            if is_late {
+                (0..team.size()).try_for_each(|rank| post.send(rank, HAS_READ, &[]))?;
+                post.flush();
+            }
+            with_width!(plan.k(), W => {
+                let tools = || (Cutter::new(&plan), Counter::<W>::new(&plan), Vec::new(), Vec::new());
+                team.for_each(batches, tools, |(cutter, counter, spans, clipped), index| {
+                    if arrivals.still_reading.load(Relaxed) == 0 {
+                        return Ok(());
+                    }
+                    let batch = self.trimmed(index)?.0;
+                    let whole = batch.stretches(spans);
+                    for quarters in parts_of(0, whole, plan.k()) {
+                        let part = part(whole, &quarters, plan.k(), clipped);
+                        cutter.cut(part, Origin::Reads, &routes, |destination, message| {
+                            let (owner, wave) = ends[destination as usize];
+                            post.send(owner, wave as u64, message)
+                        })?;
+                    }
+                    sent.lock().push(index);
+                    Ok(arrivals.bins.iter().try_for_each(|(_, bins)| counter.condense(bins))?)
+                })
+                .map(drop)
+            })
+        })?;
+        let Arrivals { bins, .. } = Arc::into_inner(arrivals).expect("the step is over");
+        Ok(HeadStart { plan: Arc::new(plan), bins, sent: Some(sent.into_inner()) })
+    }
+
+    fn trimmed(&self, index: usize) -> io::Result<(Batch, GivenAs)> {
+        let ((batch, given_as), (tails, memory)) = ((self.read_back)(index)?, self.tails);
+        Ok((if self.options.trim { tails.trim(&batch, given_as, memory) } else { batch }, given_as))
+    }
+}
+
+/// The inboxes of a table, each after its shards.
+type Inboxes = Vec<(Vec<u32>, Arc<Inbox>)>;
+
+impl HeadStart {
+    /// Once all reads are saved, this is told the number of each batch that this member has read, if it is one of the job's.
+    pub fn numbered(self, number_of: impl Fn(usize) -> Option<usize>) -> Self {
+        Self { sent: self.sent.and_then(|sent| sent.into_iter().map(number_of).collect()), ..self }
+    }
+
+    /// Gives the plan and the inboxes with which a round at `k` goes on, if it can. The whole team must call this.
+    pub(super) fn resume(self, input: &Input, k: usize) -> Result<Option<(Arc<Plan>, Inboxes)>> {
+        let (context, guess) = (input.context, self.plan.k());
+        let log = |text: String| (context.team.rank() == 0).then(|| tracing::info!("{text}"));
+        if guess != k || context.withheld.is_some() {
+            log(format!("the k-mers that were sent during the reading, at k={guess}, are not those that are counted"));
+            return Ok(None);
+        }
+        let sent = context.team.all_reduce(self.sent, |a, b| Some([a?, b?].concat()))?;
+        let had = FixedBitSet::from_iter(sent.iter().flatten().copied());
+        if sent.is_none_or(|sent| sent.len() > had.count_ones(..)) {
+            return Ok(None);
+        }
+        log(format!("{} of {} batches were sent during the reading", had.count_ones(..), context.reads.batches));
+        let resume = |(shards, bins)| Ok((shards, Arc::new(Inbox::resumed(bins, input.batches(), &had)?)));
+        Ok(Some((self.plan, self.bins.into_iter().map(resume).collect::<Result<_>>()?)))
+    }
+}
