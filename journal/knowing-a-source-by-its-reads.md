@@ -40,6 +40,7 @@ Batches have no names, so a common lane in another order shows only in how the c
 
 The limits are 12 of two and two, and 4 more for each of three and one. By the binomial law, lanes that were partly freed of duplicates pass them at most once in about 10,000 times, and must then show the first sign too.
 Single reads count only where their order is by chance, since a sorted plastid without duplicates has its inverted repeat twice in each lane.
+Only ordinary lanes are judged so. The sign first refused two libraries of mate pairs that `thresh simulate` had made with one seed, and rightly, since 24% of their pairs were the same. But such commands are in use.
 
 ## One pass, and mostly none
 

@@ -1,5 +1,7 @@
 //! Says which sources are compared with each other, and by which signs.
 
+use thresh_rules::library::GivenAs;
+
 use crate::source::{Declared, Source};
 
 /// The indices of two sources.
@@ -19,6 +21,12 @@ impl Couples<'_> {
     /// Two streams that clients submit are not compared.
     pub fn are_compared(self, couple: Couple) -> bool {
         couple[0] != couple[1] && !self.both(couple).into_iter().all(is_submitted)
+    }
+
+    /// Whether their duplicates may show a common lane. Other libraries than ordinary ones have too many for that.
+    pub fn have_telling_duplicates(self, couple: Couple) -> bool {
+        self.are_compared(couple)
+            && self.both(couple).iter().all(|it| it.declared.pairing.given_as == GivenAs::Ordinary)
     }
 
     /// Whether equal sums show them to be copies. They do not if their first records tell them apart, as a few reads may be equal by chance.

@@ -201,7 +201,7 @@ impl Signs {
         });
         let common = self.splits.iter().find(|&(&couple, splits)| {
             let duplicates = couple.iter().map(|source| self.sources[source].duplicates).sum();
-            couples.are_compared(couple) && splits.show_common_lane(duplicates)
+            couples.have_telling_duplicates(couple) && splits.show_common_lane(duplicates)
         });
         let may_be_part =
             |own: &OfSource| own.reads >= LEAST_FOUND_ONCE && own.wholes.as_ref().is_none_or(|it| !it.is_empty());
