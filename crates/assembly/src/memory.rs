@@ -124,8 +124,12 @@ impl Workload {
 
     /// About the memory with which a node spills next to nothing.
     pub fn liked(&self) -> u64 {
-        let peak = self.own_bases() as f64 * self.peak_bytes_per_base;
-        self.minimum().max(self.overhead() + self.with_slack(peak as u64))
+        self.minimum().max(self.overhead() + self.with_slack(self.liked_pool_bytes()))
+    }
+
+    /// The pool that it then has.
+    pub fn liked_pool_bytes(&self) -> u64 {
+        (self.own_bases() as f64 * self.peak_bytes_per_base) as u64
     }
 
     /// About the most that a node has on disk besides its batches, if it has this much memory.
@@ -210,7 +214,8 @@ impl Workload {
             + threads * (BYTES_PER_THREAD + beyond_usual * BYTES_PER_BATCH_BYTE)
     }
 
-    fn pool_bytes(&self, memory: u64) -> u64 {
+    /// The size of the pool of a node that has this much memory in all.
+    pub fn pool_bytes(&self, memory: u64) -> u64 {
         self.without_slack(memory.saturating_sub(self.overhead()))
     }
 

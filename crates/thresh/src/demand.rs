@@ -33,14 +33,26 @@ const MEMORY_FOR_UNITIGS: Rates = Rates(0.2, 10.0);
 /// These are the two copies of the checkpoints, and what is spilled even with that memory. Saved batches come on top.
 const DISK: Rates = Rates(0.06, 3.0);
 const DISK_FOR_UNITIGS: Rates = Rates(0.03, 0.0);
+/// The contigs and the scaffolds are written, and read back.
+const RESULTS: Rates = Rates(0.0, 3.6);
 /// These are the bytes that go to their owners, whether on the sender's own node or not. Copies of batches come on top.
 const TRAFFIC: Rates = Rates(0.68, 17.0);
 const TRAFFIC_FOR_UNITIGS: Rates = Rates(1.06, 3.0);
 /// These are of AMD EPYC processors with two threads on each core.
 const CPU: Rates = Rates(19.0, 270.0);
 const CPU_FOR_UNITIGS: Rates = Rates(17.0, 60.0);
-/// Nodes with next to no memory spill what they lack nearly twice: in counting, and in the work on the pairs.
-const SPILLED_PER_LACKING_BYTE: f64 = 1.9;
+/// What is spilled, as a share of the liked pool, for each time that this is larger than the real one. That share has a limit.
+const SPILLED_PER_SHORTFALL: f64 = 0.11;
+const MOST_SPILLED: f64 = 3.0;
+/// A team of more than two also keeps the index of the anchors, which is this share, and spills all of it at this shortfall.
+const SPILLED_INDEX: (f64, f64) = (0.25, 3.0);
+/// Some of what is spilled is read in each pass of extension.
+const READS_PER_SPILLED_BYTE: f64 = 1.75;
+/// The passes over the saved reads: to sample, count, place and recruit. Piles take two more, and plain unitigs need only one.
+const PASSES: f64 = 4.0;
+const PASSES_FOR_PILES: f64 = 2.0;
+/// A sample that is read less deeply than this has no piles.
+const LEAST_PILED_COVERAGE: f64 = 20.0;
 
 /// What is known or assumed of the genome.
 #[derive(Clone, Copy, Serialize)]
@@ -106,10 +118,22 @@ impl Genome {
         self.work_of_rounds() * self.per_base(if options.unitigs { CPU_FOR_UNITIGS } else { CPU }) / 1e9
     }
 
-    /// All that is ever spilled by nodes that are `lacking` some of the bytes that they would have `liked`. The less they lack,
-    /// the fewer of the phases spill at all.
-    pub fn spilled_bytes(self, lacking: u64, liked: u64) -> u64 {
-        (self.work_of_rounds() * SPILLED_PER_LACKING_BYTE * (lacking as f64).powi(2) / liked as f64) as u64
+    /// All that is ever spilled by so many `nodes`, whose `pools` have so many bytes in all, and should have had the `liked` ones.
+    pub fn spilled_bytes(self, liked: u64, pools: u64, nodes: usize) -> u64 {
+        let shortfall = (liked as f64 / pools.max(1) as f64 - 1.0).max(0.0);
+        let of_index = if nodes > 2 { SPILLED_INDEX.0 * (shortfall / SPILLED_INDEX.1).min(1.0) } else { 0.0 };
+        let share = (SPILLED_PER_SHORTFALL * shortfall + of_index).min(MOST_SPILLED);
+        (self.work_of_rounds() * liked as f64 * share) as u64
+    }
+
+    /// All that goes to and from disk, but for the writing of batches and checkpoints. One copy of the reads takes so many `saved` bytes.
+    pub fn further_bytes_moved(self, bases: u64, saved: u64, spilled: u64, options: &Options) -> u64 {
+        let passes = match options.unitigs {
+            true => 1.0,
+            false => PASSES + if self.coverage < LEAST_PILED_COVERAGE { 0.0 } else { PASSES_FOR_PILES },
+        };
+        let results = bases as f64 * self.per_base(RESULTS);
+        (passes * saved as f64 + (1.0 + READS_PER_SPILLED_BYTE) * spilled as f64 + results) as u64
     }
 
     /// The work of the job, as a multiple of that with one round. A further round adds a third as much to it as to the traffic.

@@ -1,4 +1,4 @@
-//! `thresh plan`: estimates the nodes, memory, disk, network traffic and processor time that a job will need.
+//! `thresh plan`: estimates the nodes, memory, disk, network traffic and time that a job will need.
 //!
 //! It samples the start of each file, guesses the coverage if it can, and applies the same model of memory that the
 //! nodes use. Without files it takes a size and a coverage.
@@ -69,6 +69,10 @@ pub struct Args {
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
 
+    /// What the scratch disk of one host reads or writes in a second
+    #[arg(long, value_name = "SIZE", default_value = "500M", value_parser = parse_size)]
+    disk_speed: u64,
+
     /// Copies of the saved reads
     #[arg(long, value_name = "2|3", default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=3))]
     copies: u8,
@@ -116,6 +120,12 @@ struct OneHost {
     disk_bytes: u64,
     /// All that is ever spilled. That is more than the disk holds at a time.
     spilled_bytes: u64,
+    /// All that goes to and from the scratch disk, if the page cache has no room to help.
+    moved_bytes: u64,
+    /// The bytes that the disk is taken to move in a second.
+    disk_speed: u64,
+    /// The time that the disk or the threads need, whichever is longer.
+    seconds: f64,
 }
 
 fn parse_coverage(text: &str) -> Result<f64, &'static str> {
@@ -215,11 +225,14 @@ impl Plan {
         let local = default_nodes(threads, memory).min(threads);
         let (of_local, share) = (workload_with(local, threads.div_ceil(local)), memory / local as u64);
         let lacking = local as u64 * of_local.spilled(share);
-        let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| OneHost {
-            disk_bytes: copies(local) * sizes.iter().map(|it| it.saved_bytes(batch_bytes)).sum::<u64>()
-                + besides
-                + lacking,
-            spilled_bytes: genome.spilled_bytes(lacking, local as u64 * of_local.liked()),
+        let cpu_seconds = bases as f64 * genome.cpu_seconds_per_base(&options);
+        let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| {
+            let saved: u64 = sizes.iter().map(|it| it.saved_bytes(batch_bytes)).sum();
+            let (kept, liked) = (copies(local) * saved + besides, local as u64 * of_local.liked_pool_bytes());
+            let spilled_bytes = genome.spilled_bytes(liked, local as u64 * of_local.pool_bytes(share), local);
+            let moved_bytes = kept + genome.further_bytes_moved(bases, saved, spilled_bytes, &options);
+            let seconds = (moved_bytes as f64 / args.disk_speed as f64).max(cpu_seconds / threads as f64);
+            OneHost { disk_bytes: kept + lacking, spilled_bytes, moved_bytes, disk_speed: args.disk_speed, seconds }
         });
         let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
         Ok(Self {
@@ -233,7 +246,7 @@ impl Plan {
             least_memory_bytes: least(nodes),
             disk_bytes,
             fewest_nodes,
-            cpu_seconds: bases as f64 * genome.cpu_seconds_per_base(&options),
+            cpu_seconds,
             one_host,
         })
     }
@@ -264,10 +277,14 @@ impl Plan {
             ),
             format!("cpu      about {:.1} core-minutes in all, on a recent server", self.cpu_seconds / 60.0),
             match self.one_host {
-                Some(OneHost { disk_bytes, spilled_bytes }) => format!(
-                    "one host alone, without --nodes, needs {} in its --state-dir, and spills {} in all",
+                Some(OneHost { disk_bytes, spilled_bytes, moved_bytes, disk_speed, seconds }) => format!(
+                    "one host alone, without --nodes, needs {} in its --state-dir, and spills {} in all\n\
+                     time     about {:.1} minutes there, if its disk moves {} at {} a second",
                     mebibytes(disk_bytes),
                     mebibytes(spilled_bytes),
+                    seconds / 60.0,
+                    mebibytes(moved_bytes),
+                    mebibytes(disk_speed),
                 ),
                 None => "one host alone has too little memory".to_owned(),
             },
