@@ -123,6 +123,11 @@ impl Pool {
         self.reserved_bytes() > self.limit / 2 && self.files.hold_any()
     }
 
+    /// Whether less than a twelfth of it is free.
+    pub fn is_nearly_full(&self) -> bool {
+        self.reserved_bytes() > self.usable_bytes() / 12 * 11
+    }
+
     /// Says that most of what has been spilled and dropped will not be replaced. Its disk space is given back, and the system need
     /// no longer write what it has of it in the page cache.
     pub fn trim_spills(&self) {
@@ -194,7 +199,11 @@ impl Pool {
     }
 
     fn is_overfull(&self) -> bool {
-        self.reserved_bytes() > self.limit - if IS_PROCESS_FULL.load(Relaxed) { self.limit / 4 } else { 0 }
+        self.reserved_bytes() > self.usable_bytes()
+    }
+
+    fn usable_bytes(&self) -> u64 {
+        self.limit - if IS_PROCESS_FULL.load(Relaxed) { self.limit / 4 } else { 0 }
     }
 
     /// Lists a container as one that holds memory. It stays listed until it has been evicted once, or is dropped.

@@ -15,9 +15,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
-use thresh_pool::{Buckets, Pool, Reservation};
+use thresh_pool::{Buckets, Chunk, Pool};
 
-use crate::differences::decode;
+use crate::differences::{ByPartition, Coder, decode};
 use crate::merge_policy::MergePolicy;
 use crate::message;
 use crate::plan::Plan;
@@ -27,8 +27,8 @@ use crate::unsorted::Unsorted;
 /// A bin that grows to its expected size is due so many times on the way.
 const MERGES_PER_BIN: u64 = 3;
 
-/// Bins are coded while less than one part in so many of the pool is free.
-const POOL_PER_FREE_BYTE: u64 = 12;
+/// The code of a bin is written in pieces of about this size.
+const CODE_BYTES: usize = 256 << 10;
 /// A bin is not worth coding if it has less than one part in so many of its expected size in memory, or less than a few disk blocks.
 const CODINGS_PER_BIN: u64 = 16;
 const LEAST_CODED_BYTES: u64 = 16 << 10;
@@ -199,32 +199,39 @@ impl Bins {
         merged.iter().try_for_each(|records| self.records.append(bin, records))
     }
 
-    /// If the pool is nearly full, removes the records that the next bin has in memory, and visits them as [`Self::take_due`] does.
-    /// Gives that bin, to which their code must be [added](Self::add_code), and working memory for growing lists of them.
-    pub(crate) fn take_to_code(&self, mut visit: impl FnMut(&[u8])) -> io::Result<Option<(usize, Vec<Reservation>)>> {
-        let limit = self.pool.limit();
-        if self.pool.reserved_bytes() <= limit - limit / POOL_PER_FREE_BYTE {
-            return Ok(None);
+    /// Writes bins to disk as differences, for as long as the pool is nearly full. After an error the bins must be dropped.
+    pub(crate) fn code_while_full<const W: usize>(&self, k: usize) -> io::Result<()> {
+        let (mut coder, mut code) = (Coder::default(), Vec::new());
+        while let Some(bin) = self.next_to_code() {
+            let chunks = self.records.take_resident(bin);
+            let (mut sorted, mut working) =
+                (ByPartition::with_room_for(chunks.iter().map(Chunk::padded), k), Vec::new());
+            for chunk in chunks {
+                sorted.add::<W>(chunk.padded());
+                let bytes = chunk.records().len();
+                drop(chunk);
+                working.push(self.pool.reserve(bytes)?);
+            }
+            code.reserve(2 * CODE_BYTES);
+            let mut partitions = sorted.partitions().peekable();
+            while let Some(records) = partitions.next() {
+                coder.encode::<W>(records, &mut code);
+                if code.len() >= CODE_BYTES || partitions.peek().is_none() {
+                    self.coded.append_on_disk(bin, &code)?;
+                    code.clear();
+                }
+            }
+            // The bin is not locked meanwhile, since its records would wait for that. But it must not have been counted.
+            drop(self.lock(bin)?);
         }
-        let expected = self.expected.read().clone();
-        let mut in_turn =
-            (0..expected.len().min(TURNS_AT_ONCE)).map(|_| expected[self.turns.fetch_add(1, Relaxed) % expected.len()]);
-        let sizes = self.least_coded_bytes..=(limit / POOL_PER_CODED_BYTE) as usize;
-        let Some(bin) = in_turn.find(|&bin| sizes.contains(&self.records.resident_bytes(bin))) else { return Ok(None) };
-        let working = self.records.take_resident(bin).into_iter().map(|chunk| {
-            visit(chunk.padded());
-            let bytes = chunk.records().len();
-            drop(chunk);
-            self.pool.reserve(bytes * 3 / 2)
-        });
-        Ok(Some((bin, working.collect::<io::Result<_>>()?)))
+        Ok(())
     }
 
-    /// After an error the bins must be dropped.
-    pub(crate) fn add_code(&self, bin: usize, code: &[u8]) -> io::Result<()> {
-        // The bin is not locked during the write, since its records would wait for that.
-        self.coded.append_on_disk(bin, code)?;
-        self.lock(bin).map(drop)
+    fn next_to_code(&self) -> Option<usize> {
+        let expected = self.pool.is_nearly_full().then(|| self.expected.read())?;
+        let sizes = self.least_coded_bytes..=(self.pool.limit() / POOL_PER_CODED_BYTE) as usize;
+        let turns = (0..expected.len().min(TURNS_AT_ONCE)).map(|_| self.turns.fetch_add(1, Relaxed));
+        turns.map(|turn| expected[turn % expected.len()]).find(|&bin| sizes.contains(&self.records.resident_bytes(bin)))
     }
 
     /// Closes a shard's bin, and visits its records in slices that end in [`SLACK`] further bytes. Each slice is freed

@@ -16,7 +16,6 @@ use thresh_dna::{Solid, Solids};
 use thresh_pool::{Buckets, Pool, Priority};
 
 use crate::bins::Bins;
-use crate::differences::Coder;
 use crate::hash_table::{CARRIED_FLAG, Counts, STAGE, State, bytes_per_key, state_of, weight_of};
 use crate::kmer_counter::{KmerCounter, Wanted, one_by_one};
 use crate::plan::Plan;
@@ -153,36 +152,13 @@ impl<const W: usize> Counter<W> {
     pub fn condense(&mut self, bins: &Bins) -> io::Result<()> {
         loop {
             self.clear_partitions();
-            let Some(merging) = bins.take_due(|padded| self.add(padded, bins.pool()))? else { return self.code(bins) };
+            let Some(merging) = bins.take_due(|padded| self.add(padded, bins.pool()))? else {
+                return bins.code_while_full::<W>(self.k);
+            };
             self.flush();
             (0..self.lists.len() / 2).try_for_each(|partition| self.merge_partition(partition, None, bins.pool()))?;
             bins.put_back(merging, &self.lists, self.inserts)?;
         }
-    }
-
-    /// Writes bins to disk as differences, for as long as the pool is nearly full.
-    fn code(&mut self, bins: &Bins) -> io::Result<()> {
-        /// The code of a bin is written in pieces of about this size.
-        const PIECE_BYTES: usize = 512 << 10;
-        let (mut coder, mut code) = (Coder::default(), Vec::new());
-        while let Some((bin, _working)) = bins.take_to_code(|padded| self.sort(padded))? {
-            for [first, later] in self.lists.as_chunks_mut().0 {
-                later.extend_from_slice(first);
-                later.extend_from_slice(&[0; SLACK]);
-                coder.encode::<W>(RecordSlice { padded: later, k: self.k }, &mut code);
-                if code.len() >= PIECE_BYTES {
-                    bins.add_code(bin, &std::mem::take(&mut code))?;
-                }
-            }
-            if !code.is_empty() {
-                bins.add_code(bin, &std::mem::take(&mut code))?;
-            }
-            self.clear_partitions();
-            if self.lists.iter().map(Vec::capacity).sum::<usize>() as u64 > OWN_BYTES_MAX {
-                self.lists.fill(Vec::new());
-            }
-        }
-        Ok(())
     }
 
     /// Takes in some of the shard's records.

@@ -1,4 +1,4 @@
-//! Codes the super-k-mers of one partition as differences from each other, so that fewer bytes go to disk.
+//! Codes the super-k-mers of each partition as differences from each other, so that fewer bytes go to disk.
 //!
 //! Reads of one place give records that begin or end at the same foreign junction, and that differ only in their errors and in where
 //! a read stops. The longest of them is written as it is, and is the *model* of the others, its *copies*.
@@ -12,7 +12,9 @@
 //! A copy's other end is taken to be foreign only if that is the model's end too, and is foreign there. A change of no bits says
 //! that this is wrong. A record with a weight can be a model, but not a copy.
 
-use thresh_dna::Instructions;
+use std::ops::Range;
+
+use thresh_dna::{Instructions, prefetch};
 
 use crate::record::{Entry, HEADER_BASES, Header, Record, RecordSlice, SLACK, load_bases, word_at};
 use crate::weight::Weight;
@@ -62,6 +64,54 @@ struct Match<const W: usize> {
     changed_bits: [[u64; W]; 2],
     is_other_end_unusual: bool,
     changes: u32,
+}
+
+/// Records in the order of their partitions. They are in one block of memory, since many lists that grow and are freed would have the
+/// allocator give pages back and fault them in again, for which the threads of a node wait in turn.
+pub(crate) struct ByPartition {
+    k: usize,
+    /// The records of each partition are followed by [`SLACK`] bytes.
+    bytes: Vec<u8>,
+    partitions: [Range<usize>; 1 << u8::BITS],
+}
+
+impl ByPartition {
+    /// Has room for the records of some slices, which must then all be [added](Self::add).
+    pub fn with_room_for<'a>(slices: impl Iterator<Item = &'a [u8]>, k: usize) -> Self {
+        let (mut sizes, mut start) = ([SLACK; _], 0);
+        for padded in slices {
+            RecordSlice { padded, k }
+                .entries()
+                .for_each(|(offset, it)| sizes[it.header.partition()] += it.end - offset);
+        }
+        let partitions = sizes.map(|size: usize| {
+            start += size;
+            start - size..start - size
+        });
+        Self { k, bytes: vec![0; start], partitions }
+    }
+
+    pub fn add<const W: usize>(&mut self, padded: &[u8]) {
+        let Self { k, bytes, partitions } = self;
+        // A copy of fixed size costs far less than one of the right size. It has room for a weight, and fits in the slack.
+        let copied = size_of::<Record<W>>() + 16;
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                for (offset, entry) in (RecordSlice { padded, k: *k }).entries() {
+                    let end = &mut partitions[entry.header.partition()].end;
+                    bytes[*end..][..copied].copy_from_slice(&padded[offset..][..copied]);
+                    *end += entry.end - offset;
+                    prefetch(bytes.as_ptr().wrapping_add(*end + 128));
+                }
+            },
+        );
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = RecordSlice<'_>> {
+        let filled = self.partitions.iter().filter(|range| !range.is_empty());
+        filled.map(|range| RecordSlice { padded: &self.bytes[range.start..range.end + SLACK], k: self.k })
+    }
 }
 
 impl Coder {
@@ -267,14 +317,20 @@ mod tests {
             let (most, end) = (kmers_max(k), rng.usize(..2));
             let kmers = if rng.bool() { most } else { rng.usize(1..=most) };
             let foreign = [0, 1].map(|it| (it == end || kmers == most) ^ (rng.u8(..20) == 0));
-            let record =
-                Record::<W>::untrimmed(&bases, HEADER_BASES + end * (most - kmers), Header::new(kmers, foreign, 200));
+            let record = Record::<W>::untrimmed(
+                &bases,
+                HEADER_BASES + end * (most - kmers),
+                Header::new(kmers, foreign, 254 + rng.u32(..2)),
+            );
             let weight = [Weight::new(7, 3), Weight::new(1000, 1), Weight::CARRIED].get(rng.usize(..60)).copied();
             record.encode(weight.unwrap_or(Weight::new(1, rng.u64(..2))), k, &mut records);
         }
         records.extend_from_slice(&[0; SLACK]);
         let (mut code, mut back, mut expected) = (Vec::new(), Vec::new(), listed::<W>(&records, k));
-        Coder::default().encode::<W>(RecordSlice { padded: &records, k }, &mut code);
+        let mut sorted = ByPartition::with_room_for([&records[..]].into_iter(), k);
+        sorted.add::<W>(&records);
+        let mut coder = Coder::default();
+        sorted.partitions().for_each(|records| coder.encode::<W>(records, &mut code));
         assert!(count < 1000 || 10 * code.len() < 7 * records.len(), "k = {k}");
         code.extend_from_slice(&[0; SLACK]);
         let Ok(()) = decode::<W, std::convert::Infallible>(RecordSlice { padded: &code, k }, |padded| {
