@@ -114,6 +114,7 @@ fn run_with<const W: usize>(
     let linked = thresh_graph::link::<W>(team, k, &table.fragments(), walks.then_some((&rules, &counts)))?;
     context.enter(k, Phase::JOIN);
     let (mut unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
+    table.demote();
     if let Some(Checkpoint { share, read, .. }) = bridges {
         unitigs.add_parts(team, share.len(), |index| read(share[index]))?;
     }

@@ -156,6 +156,16 @@ impl<T: Spill> SpillCell<T> {
         Ok(Loaded::new(state.memory.get_or_insert_with(|| Arc::new((value, reservation))).clone()))
     }
 
+    /// Lets the value go to disk before all others, because it is not likely to be read again.
+    pub fn demote(&self) {
+        self.1.iter().for_each(|packed| packed.earlier.demote());
+        let mut state = self.0.state.lock();
+        if state.memory.is_some() {
+            let queue = if state.disk.is_some() { Queue::CleanLow } else { Queue::Low };
+            self.register(&mut state, queue);
+        }
+    }
+
     /// Asks the disk for the value if it has been spilled, because it is about to be read.
     pub fn prefetch(&self) {
         self.1.iter().for_each(|packed| packed.earlier.prefetch());

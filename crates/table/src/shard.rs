@@ -230,6 +230,11 @@ impl Shard {
         self.partition(place).iter().for_each(|partition| partition.records.bytes.prefetch());
     }
 
+    /// Lets it go to disk before other data, once the walks have ended.
+    pub fn demote(&self) {
+        self.partitions.iter().for_each(|partition| partition.records.bytes.demote());
+    }
+
     /// Visits each partition that is asked about, with the indices of its queries.
     fn by_partition<T>(
         &self,

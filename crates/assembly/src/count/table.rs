@@ -109,6 +109,11 @@ impl Table {
         self.sealed.values().map(|sealed| sealed.fragments.as_ref().expect("counting is over")).collect()
     }
 
+    /// Says that the walks have ended. What they read is kept only in case a fault makes the team walk again.
+    pub fn demote(&self) {
+        self.sealed.values().flat_map(|sealed| &sealed.resident).for_each(|shard| shard.demote());
+    }
+
     pub fn plan(&self) -> &Plan {
         self.plan.as_ref().expect("counting is over")
     }
