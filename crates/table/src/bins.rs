@@ -10,11 +10,13 @@
 //! [differences](crate::differences). The more records a bin has by then, the more of them are like another. So the pool keeps only
 //! plain records, and a bin has twice its share of it when its turn comes.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
+use thresh_dna::with_width;
 use thresh_pool::{Buckets, Chunk, Pool};
 
 use crate::differences::{ByPartition, Coder, decode};
@@ -39,6 +41,7 @@ const TURNS_AT_ONCE: usize = 8;
 
 /// The records that one owner has received for some shards.
 pub struct Bins {
+    k: usize,
     /// The shards in ascending order. A shard's position here is the number of its bin.
     shards: Vec<u32>,
     /// The bin of each shard that messages are for, in ascending order.
@@ -48,6 +51,8 @@ pub struct Bins {
     records: Buckets,
     /// The code of further records of each bin.
     coded: Buckets,
+    /// The size that those had before.
+    coded_bytes: Vec<AtomicUsize>,
     least_coded_bytes: usize,
     /// Counts the turns to be coded, which the bins take in order.
     turns: AtomicUsize,
@@ -83,11 +88,13 @@ impl Bins {
         // Bins grow at the same rate. They are due at different times, so that they are not all at their largest at once.
         let state = |bin| BinState { bytes_until_due: period.div_ceil(2) + period * bin / count, inserts: 0 };
         Self {
+            k: plan.k(),
             shards,
             expected: RwLock::new((0..count).collect()),
             unsorted: Unsorted::new(plan, count, pool),
             records: Buckets::for_bulk(count, plan.shard_bytes, SLACK, pool),
             coded: Buckets::for_bulk(count, plan.shard_bytes, SLACK, pool),
+            coded_bytes: (0..count).map(|_| AtomicUsize::new(0)).collect(),
             least_coded_bytes: (plan.shard_bytes / CODINGS_PER_BIN).max(LEAST_CODED_BYTES) as usize,
             turns: AtomicUsize::new(0),
             states: (0..count).map(|bin| Mutex::new(Some(state(bin)))).collect(),
@@ -150,17 +157,21 @@ impl Bins {
 
     /// The size of the records that a shard's bin holds.
     pub fn bytes_of(&self, shard: u32) -> usize {
-        self.bin_of(shard).map_or(0, |bin| self.records.bytes(bin))
+        self.bin_of(shard).map_or(0, |bin| self.records.bytes(bin) + self.coded_bytes[bin].load(Relaxed))
     }
 
     /// Copies the records of a shard that has all of them, so that another node can count it. Each chunk follows its length.
     pub fn pack(&self, shard: u32) -> io::Result<Vec<u8>> {
         let mut packed = Vec::with_capacity(self.bytes_of(shard) + self.bytes_of(shard) / 256 + 64);
-        self.records.scan(self.bin_of(shard)?, |padded| {
+        let (bin, k) = (self.bin_of(shard)?, self.k);
+        let mut add = |padded: &[u8]| {
             let records = &padded[..padded.len() - SLACK];
             packed.extend_from_slice(&(records.len() as u32).to_le_bytes());
             packed.extend_from_slice(records);
-        })?;
+            Ok::<_, Infallible>(())
+        };
+        self.records.scan(bin, |padded| _ = add(padded))?;
+        self.coded.scan(bin, |padded| _ = with_width!(k, W => decode::<W, _>(RecordSlice { padded, k }, &mut add)))?;
         Ok(packed)
     }
 
@@ -200,8 +211,8 @@ impl Bins {
     }
 
     /// Writes bins to disk as differences, for as long as the pool is nearly full. After an error the bins must be dropped.
-    pub(crate) fn code_while_full<const W: usize>(&self, k: usize) -> io::Result<()> {
-        let (mut coder, mut code) = (Coder::default(), Vec::new());
+    pub(crate) fn code_while_full<const W: usize>(&self) -> io::Result<()> {
+        let (k, mut coder, mut code) = (self.k, Coder::default(), Vec::new());
         while let Some(bin) = self.next_to_code() {
             let chunks = self.records.take_resident(bin);
             let (mut sorted, mut working) =
@@ -209,6 +220,7 @@ impl Bins {
             for chunk in chunks {
                 sorted.add::<W>(chunk.padded());
                 let bytes = chunk.records().len();
+                self.coded_bytes[bin].fetch_add(bytes, Relaxed);
                 drop(chunk);
                 working.push(self.pool.reserve(bytes)?);
             }
@@ -239,7 +251,6 @@ impl Bins {
     pub(crate) fn drain<const W: usize>(
         &self,
         shard: u32,
-        k: usize,
         mut visit: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<usize> {
         self.due_bins.lock().clear();
@@ -248,7 +259,7 @@ impl Bins {
         let state = self.states[bin].lock().take().ok_or_else(|| already_counted(shard))?;
         self.coded.prefetch(bin);
         self.records.drain(bin, &mut visit)?;
-        self.coded.drain(bin, |padded| decode::<W, _>(RecordSlice { padded, k }, &mut visit))?;
+        self.coded.drain(bin, |padded| decode::<W, _>(RecordSlice { padded, k: self.k }, &mut visit))?;
         Ok(state.inserts)
     }
 

@@ -107,7 +107,7 @@ impl<const W: usize> Counter<W> {
         let (mut tallier, pool) = (Tallier::new(), bins.pool());
         let (mut quota, mut overflow) = (ListQuota::default(), None);
         self.clear_partitions();
-        let earlier_inserts = bins.drain::<W>(shard, self.k, |padded| {
+        let earlier_inserts = bins.drain::<W>(shard, |padded| {
             self.add(padded, pool);
             self.limit_partitions(&mut quota, &mut overflow, pool)
         });
@@ -153,7 +153,7 @@ impl<const W: usize> Counter<W> {
         loop {
             self.clear_partitions();
             let Some(merging) = bins.take_due(|padded| self.add(padded, bins.pool()))? else {
-                return bins.code_while_full::<W>(self.k);
+                return bins.code_while_full::<W>();
             };
             self.flush();
             (0..self.lists.len() / 2).try_for_each(|partition| self.merge_partition(partition, None, bins.pool()))?;

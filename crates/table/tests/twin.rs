@@ -514,6 +514,45 @@ fn bins_of_repeats_that_would_not_fit_are_merged_early_and_count_the_same() {
     assert!(plain.1 == condensed.1);
 }
 
+#[test]
+fn bins_that_do_not_fit_go_to_disk_as_differences_and_count_the_same_here_and_on_another_node() {
+    const K: usize = 59;
+    let (mut rng, dir) = (Rng::with_seed(8), tempfile::tempdir().unwrap());
+    let genome = Vec::from_iter((0..30_000).map(|_| b"ACGT"[rng.usize(..4)]));
+    let batches = Vec::from_iter((0..200).map(|_| {
+        let mut read = |_| {
+            let mut read = genome[rng.usize(..genome.len() - 150)..][..150].to_vec();
+            read[rng.usize(..150)] = b'A';
+            read
+        };
+        Batch::new(Origin::Reads, (0..100).map(&mut read).collect(), &mut rng)
+    }));
+    let plan = plan_from(&[], K, 1_000_000, 1, Remedies::default());
+    let shards = Vec::from_iter(0..plan.shards() as u32);
+    let routes = Routes::new(&plan, &vec![Some(0); shards.len()], 1);
+    let [plain, coded, moved] = [(false, false), (true, false), (true, true)].map(|(codes, moves)| {
+        let pool = Pool::new(800_000, dir.path());
+        let (bins, mut cutter) = (Bins::new(&plan, &shards, &pool), Cutter::new(&plan));
+        let (mut counter, mut solids) = (Counter::<2>::new(&plan), Vec::new());
+        for batch in &batches {
+            cutter.cut(batch.stretches(), batch.origin, &routes, |_, message| bins.add(message)).unwrap();
+            if codes {
+                counter.condense(&bins).unwrap();
+            }
+        }
+        let (spilled, held) = (pool.spilled_bytes(), shards.iter().map(|&it| bins.bytes_of(it)).sum::<usize>());
+        for &shard in &shards {
+            let other =
+                moves.then(|| Bins::unpack(&plan, shard, &bins.pack(shard).unwrap(), &Pool::unlimited()).unwrap());
+            counter.count(other.as_ref().unwrap_or(&bins), shard, 1, Keep::Nothing, collect_into(&mut solids)).unwrap();
+        }
+        (spilled, held, solids)
+    });
+    assert!((1..plain.0 / 2).contains(&coded.0), "{} bytes were spilled, for {}", coded.0, plain.0);
+    assert!(2 * coded.1 > plain.1, "a bin's size includes what is coded");
+    assert!(plain.2 == coded.2 && plain.2 == moved.2);
+}
+
 /// The sample holds one stretch of the genome over and over, so that neighbouring minimizers are split.
 #[test]
 fn counts_are_exact_when_heat_is_guessed_wrong() {
