@@ -5,11 +5,11 @@
 //! accuse it in turn.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures_util::future::{BoxFuture, FutureExt, join_all};
 use parking_lot::Mutex;
-use thresh_exchange::{Interrupted, Setup, Team};
+use thresh_exchange::{Interrupted, Request, Setup, Team};
 use thresh_transport::{SendBuffer, Stream};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -21,12 +21,15 @@ use crate::job::context::NodeContext;
 use crate::job::{self, Cache, EpochContext};
 use crate::protocol::Purpose;
 use crate::protocol::messages::{JobUpdate, State};
+use crate::renewal::{TeamDialler, wire_of};
 
 /// Matches the links that peers dial with this node's wait for them. Either may come first.
 #[derive(Default)]
 pub(crate) struct PendingLinks {
     /// By dialler, for the latest epoch that either side has named.
     pending: Mutex<BTreeMap<usize, (JobAndEpoch, Pending)>>,
+    /// The latest team that has formed.
+    team: Mutex<(JobAndEpoch, Weak<Team>)>,
 }
 
 type JobAndEpoch = (u64, u64);
@@ -39,6 +42,14 @@ enum Pending {
 impl PendingLinks {
     pub fn arrive(&self, job: u64, epoch: u64, from: usize, stream: Stream) {
         self.meet(job, epoch, from, Pending::Arrived(stream));
+    }
+
+    /// Closes the connection, unless it is for the present team.
+    pub fn renew(&self, job: u64, epoch: u64, request: Request, stream: Stream) {
+        let (of, team) = self.team.lock().clone();
+        if let Some(team) = team.upgrade().filter(|_| of == (job, epoch)) {
+            team.accept_renewal(request, wire_of(stream));
+        }
     }
 
     fn meet(&self, job: u64, epoch: u64, from: usize, new: Pending) {
@@ -113,6 +124,7 @@ impl Epochs {
             reporter.set_state(State::Broken { accused: Vec::new(), cause: "it has left".to_owned() });
         } else if let Some(Membership(team)) = &team {
             reporter.join(team, &members);
+            *self.pending_links.team.lock() = ((job_update.job, job_update.view.epoch), Arc::downgrade(team));
             let needs_disk = !job_update.view.only_supplies(self.node_context.config.node, members.len());
             if needs_disk && let Err(cause) = self.manifest.await_job(job_update.job).await {
                 reporter.set_state(State::Broken { accused: Vec::new(), cause });
@@ -162,6 +174,9 @@ impl Epochs {
         let (scheduler, gauges) = (self.node_context.scheduler.clone(), self.node_context.gauges.clone());
         let (threads, send_budget) = (config.threads, config.send_budget);
         let buffers = links.iter().map(SendBuffer::of).collect();
+        let spans_hosts = job_update.view.spans_hosts();
+        let dialler =
+            TeamDialler { node: self.node_context.clone(), job: job_update.job, epoch, members: members.to_vec() };
         let team = Team::new(
             Setup {
                 rank,
@@ -169,13 +184,14 @@ impl Epochs {
                 threads,
                 send_budget,
                 link_timeout,
-                spans_hosts: job_update.view.spans_hosts(),
+                spans_hosts,
+                dialler: spans_hosts.then(|| Arc::new(dialler) as _),
                 scheduler,
                 link_readers: self.link_readers.clone(),
                 pool: self.node_context.pool.clone(),
                 gauges,
             },
-            links,
+            links.into_iter().map(wire_of).collect(),
         );
         config.spec.most_gathered_bytes.inspect(|&bytes| team.set_most_gathered_bytes(bytes));
         Ok((team, buffers))

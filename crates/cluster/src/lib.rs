@@ -40,6 +40,7 @@ mod pipe_checksums;
 mod platform;
 mod protocol;
 mod provenance;
+mod renewal;
 mod rpc;
 #[cfg(test)]
 #[path = "../../../tests/skipping.rs"]

@@ -6,6 +6,8 @@
 //! A server sends *signs of progress* while a request trickles in, and while a long one is worked on. So a caller can tell
 //! a thin link or a slow disk from a node that is dead or hung, or that its large packets do not reach.
 
+mod persistent;
+
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::pin::{Pin, pin};
@@ -16,7 +18,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use thresh_transport::{Stream, forgo_read_ahead, read_frame, write_frame};
+use thresh_transport::{Stream, TcpWatch, forgo_read_ahead, read_frame, write_frame};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf, WriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -134,6 +136,11 @@ impl Caller {
         }
     }
 
+    /// Waits for the work of a [persistent call](RpcClient::call_persistently), and keeps showing that the connection is sound.
+    pub async fn show_work<T>(&self, work: impl Future<Output = T>) -> T {
+        self.keep_waiting(|| true, work).await
+    }
+
     /// Sends a sign of progress, unless something else is being sent, which is as good.
     fn reassure(&self) {
         if let Ok(mut writer) = self.0.clone().try_lock_owned() {
@@ -187,6 +194,7 @@ struct ConnectionState {
     /// When the latest sign of progress came, or a piece of a response that is trickling in.
     advanced: Option<Instant>,
     failure: Option<io::Error>,
+    watch: Option<TcpWatch>,
 }
 
 impl ConnectionState {
@@ -320,6 +328,7 @@ impl Connection {
     }
 
     async fn run(stream: Stream, mut queue: mpsc::Receiver<Vec<u8>>, state: &Mutex<ConnectionState>) -> io::Result<()> {
+        state.lock().watch = TcpWatch::of(&stream);
         let (mut reader, mut writer) = tokio::io::split(stream);
         let write = async {
             while let Some(request) = queue.recv().await {
@@ -346,7 +355,7 @@ impl Connection {
     }
 }
 
-fn late(limit: Duration) -> io::Error {
+pub(crate) fn late(limit: Duration) -> io::Error {
     io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:.1?}"))
 }
 

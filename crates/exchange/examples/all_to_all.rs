@@ -136,6 +136,7 @@ impl Host {
             send_budget,
             link_timeout: Duration::from_secs(60),
             spans_hosts: true,
+            dialler: None,
             link_readers: None,
             scheduler: Arc::new(Threads),
             pool: thresh_pool::Pool::unlimited(),

@@ -2,14 +2,14 @@
 //!
 //! ```text
 //! frame    = length of the rest: u32, number on the link: u32, step: u32, kind: u8, stamp, body
-//! stamp    = time of writing: i32, least delay of the frames that the sender has read: i32
+//! stamp    = time of writing: i32, least delay of the frames that the sender has read: i32, their number: u32
 //! messages = any number of (from: u16, to: u16, length: u32, tag: u64, bytes)
 //! ```
 
 /// The size of the length that begins a frame.
 pub(crate) const PREFIX: usize = 4;
 /// The size of a frame without its body.
-pub(crate) const OVERHEAD: usize = PREFIX + 17;
+pub(crate) const OVERHEAD: usize = PREFIX + 21;
 pub(crate) const MESSAGE_OVERHEAD: usize = 16;
 /// A message with at least this tag never waits for a frame to fill.
 pub(crate) const LEAST_URGENT_TAG: u64 = u64::MAX - 3;
@@ -26,12 +26,15 @@ pub(crate) enum Kind {
     Ping,
 }
 
-/// What [`transit`](crate::transit) needs to tell how long a frame has taken. Both times are in microseconds.
+/// What [`transit`](crate::transit) needs to tell how long a frame has taken, and an acknowledgement. Both times are in
+/// microseconds.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Stamp {
     pub written: i32,
     /// It is sent as `i32::MIN` if there is none yet.
     pub least_delay: Option<i32>,
+    /// How many frames the sender has received on this link.
+    pub received: u32,
 }
 
 /// An empty frame, with room for `body` bytes.
@@ -48,8 +51,14 @@ pub(crate) fn seal(frame: &mut [u8], size: usize, number: u32, step: u32, kind: 
         field.copy_from_slice(&value.to_le_bytes());
     }
     frame[12] = kind as u8;
+    restamp(frame, stamp);
+}
+
+/// Replaces the stamp in the header of a frame.
+pub(crate) fn restamp(frame: &mut [u8], stamp: Stamp) {
     frame[13..17].copy_from_slice(&stamp.written.to_le_bytes());
-    frame[17..OVERHEAD].copy_from_slice(&stamp.least_delay.unwrap_or(i32::MIN).to_le_bytes());
+    frame[17..21].copy_from_slice(&stamp.least_delay.unwrap_or(i32::MIN).to_le_bytes());
+    frame[21..OVERHEAD].copy_from_slice(&stamp.received.to_le_bytes());
 }
 
 /// A frame that has been received, without its length prefix.
@@ -69,7 +78,8 @@ impl<'a> Frame<'a> {
         let kind = *[Kind::Messages, Kind::End, Kind::Value, Kind::Ping].get(usize::from(kind))?;
         let written = i32::from_le_bytes(take(&mut body)?);
         let least_delay = Some(i32::from_le_bytes(take(&mut body)?)).filter(|&delay| delay != i32::MIN);
-        Some(Self { number, step, kind, stamp: Stamp { written, least_delay }, body })
+        let received = u32::from_le_bytes(take(&mut body)?);
+        Some(Self { number, step, kind, stamp: Stamp { written, least_delay, received }, body })
     }
 }
 

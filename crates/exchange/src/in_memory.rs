@@ -74,6 +74,7 @@ impl Team {
                     send_budget,
                     link_timeout,
                     spans_hosts: false,
+                    dialler: None,
                     link_readers: None,
                     scheduler,
                     pool,

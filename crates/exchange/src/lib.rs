@@ -14,8 +14,8 @@
 //!
 //! Between steps or within one, nodes that are ahead may [take over tasks](Team::share) from those that are behind.
 //!
-//! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and the
-//! caller has to form a new team from the nodes that are left.
+//! A team does not outlive a fault. When a link breaks or falls silent, and no new connection can take its place,
+//! every call returns [`Interrupted`], and the caller has to form a new team from the nodes that are left.
 //!
 //! # Invariants
 //!
@@ -31,7 +31,8 @@
 //!
 //! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
-//! frames that it reads. `termination` decides when a full exchange is over, and `light` routes a light one. `shares`
+//! frames that it reads. If its connection fails, `renewal` makes another, and the frames that were `kept` go again.
+//! `termination` decides when a full exchange is over, and `light` routes a light one. `shares`
 //! says which node owns a hash, `transit` measures how long frames take, and `steps` times the barriers.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -41,9 +42,11 @@ mod frame;
 mod gauges;
 mod grid;
 mod in_memory;
+mod kept;
 mod light;
 mod link;
 mod outgoing;
+mod renewal;
 mod scan;
 mod scheduler;
 mod sequence;
@@ -61,6 +64,7 @@ mod writer;
 pub use backlog::{Backlog, Grant, Inputs, Plea, Task};
 pub use gauges::Gauges;
 pub use grid::{Grid, Routing};
+pub use renewal::{Dialler, KernelView, Request, Wire};
 pub use scheduler::{Scheduler, Threads};
 pub use setup::Setup;
 pub use shares::{Capacity, Shares};

@@ -3,26 +3,31 @@
 //! Unpacking messages takes about as long as making them. So on a node with many threads and few links, the reader hands large
 //! frames to further tasks, its *helpers*.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, timeout};
 
 use crate::frame::{self, Envelope, Frame, Kind};
 use crate::outgoing::Outgoing;
+use crate::renewal::{self, Generation};
 use crate::sequence::{Arrival, Sequence};
 use crate::switch::Switch;
 use crate::termination::Event;
 use crate::writer::Writer;
-use crate::{Interrupted, Result, Sums};
+use crate::{Connection, Interrupted, Result, Sums};
 
 /// An idle link is pinged this many times within the time after which its reader would give it up.
-const PINGS_PER_TIMEOUT: u32 = 4;
+pub(crate) const PINGS_PER_TIMEOUT: u32 = 4;
+/// A silent link that cannot be renewed gets this many time-outs, as long as its peer answers over other connections.
+const TIMEOUTS_WHILE_ALIVE: u32 = 4;
 /// On a network, the last frame of a step is followed by a ping after this long, unless another frame has followed it.
 ///
 /// TCP notices a lost packet quickly only if a later one arrives. Otherwise it waits for a time-out, and the whole team
@@ -43,56 +48,150 @@ pub(crate) struct Link {
     pub pings_tails: bool,
     /// The most frames that helpers may be delivering at one time.
     pub helpers: usize,
+    pub watchman: mpsc::UnboundedSender<renewal::Event>,
+}
+
+/// One direction of a connection.
+pub(crate) struct Half<S> {
+    pub generation: Generation,
+    pub stream: S,
+}
+
+pub(crate) type ReadHalf = Half<tokio::io::ReadHalf<Box<dyn Connection>>>;
+pub(crate) type WriteHalf = Half<tokio::io::WriteHalf<Box<dyn Connection>>>;
+
+/// Hands new connections to the two tasks. If it is dropped, they make do with what they have.
+pub(crate) struct Halves {
+    pub readers: mpsc::UnboundedSender<ReadHalf>,
+    pub writers: mpsc::UnboundedSender<WriteHalf>,
+}
+
+/// What the reading task reads from.
+pub(crate) struct Source {
+    pub half: ReadHalf,
+    pub renewed: mpsc::UnboundedReceiver<ReadHalf>,
+}
+
+/// Why a read has failed.
+enum Failure {
+    Broken(String),
+    Silent(Duration),
 }
 
 impl Link {
-    /// Writes the port's frames, until the team is dropped or the connection breaks.
-    pub async fn write(self, writer: Arc<Mutex<Writer>>, mut queue: mpsc::UnboundedReceiver<Outgoing>) {
+    /// Writes the port's frames, until the team is dropped or the link fails.
+    pub async fn write(
+        self,
+        writer: Arc<Mutex<Writer>>,
+        mut queue: mpsc::UnboundedReceiver<Outgoing>,
+        mut renewed: mpsc::UnboundedReceiver<WriteHalf>,
+    ) {
+        let (mut generation, mut stream, mut taken) = (Generation::default(), None, None);
+        loop {
+            let half = tokio::select! {
+                biased;
+                Some(half) = renewed.recv() => Ok(half),
+                Err(error) = self.write_frames(&writer, stream.take(), &mut queue, &mut taken) => {
+                    self.await_renewal(generation, error.to_string(), &mut renewed).await
+                }
+            };
+            match half {
+                Ok(half) => (generation, stream) = (half.generation, Some(half.stream)),
+                Err(cause) => return self.switch.interrupt(cause),
+            }
+        }
+    }
+
+    /// It may be cancelled. A frame is in the `queue`, then in `taken`, and then the writer has kept it.
+    async fn write_frames(
+        &self,
+        writer: &Mutex<Writer>,
+        new_stream: Option<impl AsyncWrite + Send + 'static>,
+        queue: &mut mpsc::UnboundedReceiver<Outgoing>,
+        taken: &mut Option<Outgoing>,
+    ) -> io::Result<Infallible> {
         let port = &self.switch.ports[self.port];
+        if let Some(stream) = new_stream {
+            writer.lock().await.resume(stream, || port.transit.stamp()).await?;
+            // The peer waits for the first bytes.
+            port.ping();
+        }
         let mut ends_step = false;
         loop {
             let idle =
                 if self.pings_tails && ends_step { TAIL_PING_DELAY } else { self.link_timeout / PINGS_PER_TIMEOUT };
-            let Ok(outgoing) = timeout(idle, queue.recv()).await else {
-                port.ping();
-                continue;
-            };
-            let mut outgoing = outgoing.expect("the switch outlives its links");
+            if taken.is_none() {
+                let Ok(outgoing) = timeout(idle, queue.recv()).await else {
+                    port.ping();
+                    continue;
+                };
+                *taken = outgoing;
+            }
+            let mut writer = writer.lock().await;
+            let mut outgoing = taken.take().expect("the switch outlives its links");
+            port.note_taken();
             ends_step = matches!(outgoing.kind, Kind::End | Kind::Value);
             if outgoing.kind != Kind::Ping {
                 self.switch.gauges.count_frame(outgoing.frame.len());
             }
-            if let Err(error) = writer.lock().await.write(&mut outgoing, port.transit.stamp()).await {
-                return self.switch.interrupt(self.broken(error));
-            }
-            port.note_written();
+            writer.write(&mut outgoing, port.transit.stamp()).await?;
         }
     }
 
-    /// Handles the peer's frames, until the team is dropped or the connection breaks.
-    pub async fn read(self, stream: impl AsyncRead + Unpin, values: mpsc::Sender<Vec<u8>>) {
-        let Err(cause) = self.read_frames(stream, &values).await;
+    /// Reports a broken connection, and waits for the next. The watchman interrupts the team if there is to be none.
+    async fn await_renewal<S>(
+        &self,
+        generation: Generation,
+        cause: String,
+        renewed: &mut mpsc::UnboundedReceiver<Half<S>>,
+    ) -> Result<Half<S>> {
+        // Without a watchman, the channel of new connections is closed too.
+        let _ = self.watchman.send(renewal::Event::Broken { port: self.port, generation, cause: cause.clone() });
+        timeout(2 * self.link_timeout, renewed.recv()).await.ok().flatten().ok_or_else(|| self.broken(cause))
+    }
+
+    /// Handles the peer's frames, until the team is dropped or the link fails.
+    pub async fn read(self, source: Source, values: mpsc::Sender<Vec<u8>>) {
+        let Err(cause) = self.read_frames(source, &values).await;
         self.switch.interrupt(cause);
     }
 
-    async fn read_frames(
-        &self,
-        mut stream: impl AsyncRead + Unpin,
-        values: &mpsc::Sender<Vec<u8>>,
-    ) -> Result<std::convert::Infallible> {
+    async fn read_frames(&self, mut source: Source, values: &mpsc::Sender<Vec<u8>>) -> Result<Infallible> {
         let (mut sequence, mut ended, mut ready_since) = (Sequence::default(), 0, Instant::now());
         // The peer writes nothing until it has all its links, and may wait a time-out for one that is not this.
         let (mut patience, mut helpers) = (2 * self.link_timeout, JoinSet::new());
+        let (port, mut renewed_in_vain) = (&self.switch.ports[self.port], None::<Instant>);
         loop {
-            let prefix = self.receive(&mut stream, frame::PREFIX, false, patience).await?;
+            let Source { half, renewed } = &mut source;
+            let received = tokio::select! {
+                biased;
+                Some(half) = renewed.recv() => Err(half),
+                received = self.receive_frame(&mut half.stream, patience) => match received {
+                    Ok(received) => Ok(received),
+                    Err(Failure::Broken(cause)) => Err(self.await_renewal(half.generation, cause, renewed).await?),
+                    Err(Failure::Silent(time)) => return Err(self.broken(format!("silent for {time:.1?}"))),
+                },
+            };
             patience = self.link_timeout;
-            let (len, arrived) =
-                (u32::from_le_bytes(prefix.try_into().expect("a prefix is four bytes")), Instant::now());
-            let bytes = self.receive(&mut stream, len as usize, true, patience).await?;
+            let (bytes, arrived) = match received {
+                Ok(received) => received,
+                // A path that loses only large packets lets any number of connections be made.
+                Err(_) if renewed_in_vain.is_some_and(|since| since.elapsed() > self.link_timeout / 2) => {
+                    return Err(self.broken("new connections deliver nothing either"));
+                }
+                Err(half) => {
+                    (source.half, ready_since) = (half, Instant::now());
+                    renewed_in_vain.get_or_insert(ready_since);
+                    continue;
+                }
+            };
             let Frame { number, kind, stamp, .. } = self.parse(&bytes)?;
-            self.switch.ports[self.port].transit.arrive(stamp, arrived, arrived - ready_since, kind == Kind::Ping);
+            port.transit.arrive(stamp, arrived, arrived - ready_since, kind == Kind::Ping);
+            port.kept.iter().for_each(|kept| kept.acknowledge(stamp.received));
             match sequence.arrive(number, &bytes) {
                 Arrival::Due => {
+                    renewed_in_vain = None;
+                    port.transit.set_received(sequence.received());
                     // A slow sink is this host's doing, so it counts against the link. Waiting for another node does not.
                     let mut handling = pin!(self.handle(bytes, &mut ended, values, &mut helpers));
                     poll_fn(|context| {
@@ -105,9 +204,21 @@ impl Link {
                 Arrival::Lost => return Err(self.broken("a frame went missing")),
             }
             while let Some(bytes) = sequence.release() {
+                port.transit.set_received(sequence.received());
                 self.handle(bytes, &mut ended, values, &mut helpers).await?;
             }
         }
+    }
+
+    /// Gives a frame without its prefix, and the time at which that came.
+    async fn receive_frame(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+        patience: Duration,
+    ) -> Result<(Vec<u8>, Instant), Failure> {
+        let prefix = self.receive(stream, frame::PREFIX, false, patience).await?;
+        let (len, arrived) = (u32::from_le_bytes(prefix.try_into().expect("a prefix is four bytes")), Instant::now());
+        Ok((self.receive(stream, len as usize, true, self.link_timeout).await?, arrived))
     }
 
     /// Reads `len` bytes. The `limit` applies to each read separately, so a slow link is not taken for a dead one.
@@ -117,15 +228,18 @@ impl Link {
         len: usize,
         is_body: bool,
         limit: Duration,
-    ) -> Result<Vec<u8>> {
-        let (mut bytes, transit) = (Vec::new(), &self.switch.ports[self.port].transit);
+    ) -> Result<Vec<u8>, Failure> {
+        let (mut bytes, transit, mut silences) = (Vec::new(), &self.switch.ports[self.port].transit, 0);
         while bytes.len() < len {
             let wanted = (len - bytes.len()).min(LARGEST_READ);
             bytes.reserve(wanted);
-            transit.listen();
+            if silences == 0 {
+                transit.listen();
+            }
             match timeout(limit, stream.take(wanted as u64).read_buf(&mut bytes)).await {
-                Ok(Ok(0)) => return Err(self.broken("the peer closed it")),
+                Ok(Ok(0)) => return Err(Failure::Broken("the peer closed it".to_owned())),
                 Ok(Ok(count)) => {
+                    silences = 0;
                     transit.hear(count, is_body);
                     self.switch.gauges.count_received(count);
                     // On a slow link, frames may go on arriving for minutes after the last was sent. A ping is shorter.
@@ -133,8 +247,9 @@ impl Link {
                         self.switch.gauges.count_task();
                     }
                 }
-                Ok(Err(error)) => return Err(self.broken(error)),
-                Err(_) => return Err(self.broken(format!("silent for {limit:.1?}"))),
+                Ok(Err(error)) => return Err(Failure::Broken(error.to_string())),
+                Err(_) if silences + 1 < TIMEOUTS_WHILE_ALIVE && transit.has_sign_of_life(limit / 2) => silences += 1,
+                Err(_) => return Err(Failure::Silent(limit * (silences + 1))),
             }
         }
         Ok(bytes)
@@ -215,6 +330,7 @@ mod tests {
             send_budget: 4096,
             link_timeout: Duration::from_secs(3600),
             spans_hosts,
+            dialler: None,
             link_readers: None,
             scheduler: Arc::new(Threads),
             pool: thresh_pool::Pool::unlimited(),

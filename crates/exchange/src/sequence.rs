@@ -39,6 +39,11 @@ impl Sequence {
         Arrival::NotDue
     }
 
+    /// How many frames have been due.
+    pub fn received(&self) -> u32 {
+        self.next
+    }
+
     pub fn release(&mut self) -> Option<Vec<u8>> {
         let frame = self.early.remove(&self.next)?;
         self.next = self.next.wrapping_add(1);

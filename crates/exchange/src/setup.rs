@@ -6,7 +6,7 @@ use std::time::Duration;
 use thresh_pool::Pool;
 use tokio::runtime::Handle;
 
-use crate::{Gauges, Grid, Scheduler};
+use crate::{Dialler, Gauges, Grid, Scheduler};
 
 /// What a node needs to take its place in a team.
 #[derive(Clone)]
@@ -23,6 +23,8 @@ pub struct Setup {
     pub link_timeout: Duration,
     /// Whether the links cross a network, which may lose packets.
     pub spans_hosts: bool,
+    /// What replaces a connection that fails. Without it, that ends the team.
+    pub dialler: Option<Arc<dyn Dialler>>,
     /// What blocks the program while it waits for other nodes.
     pub scheduler: Arc<dyn Scheduler>,
     /// Where the links are read, if not on the current runtime. A sink may wait for a disk, and with it the thread that

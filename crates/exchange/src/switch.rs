@@ -4,13 +4,15 @@
 //! the frame for the link's writer. Every waiting byte holds a credit from the node's send budget.
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::Instant;
 
 use crate::frame::{self, Envelope, Kind};
 use crate::grid::{Grid, Hop};
+use crate::kept::Kept;
 use crate::outgoing::{Credit, Outgoing};
 use crate::termination::{Effect, Event, Termination};
 use crate::transit::Transit;
@@ -26,11 +28,13 @@ const SMALL_FRAME: usize = 4 << 10;
 pub(crate) struct Port {
     pub peer: usize,
     pub transit: Transit,
+    /// There are none unless the link can be renewed.
+    pub kept: Option<Arc<Kept>>,
     staged: Mutex<Option<Outgoing>>,
     /// The frames for the link's writer. The channel needs no bound of its own, since each frame of messages holds a
     /// credit.
     queue: mpsc::UnboundedSender<Outgoing>,
-    /// The number of frames that have entered the queue and are not yet written.
+    /// The number of frames that have entered the queue and have yet to be given to the writer.
     unwritten: AtomicUsize,
     /// The link's task owns the writer, so that dropping a team closes its connections.
     writer: Weak<tokio::sync::Mutex<Writer>>,
@@ -50,7 +54,7 @@ impl Port {
         self.send(Outgoing::new(0, Kind::Ping, 0));
     }
 
-    pub fn note_written(&self) {
+    pub fn note_taken(&self) {
         self.unwritten.fetch_sub(1, SeqCst);
     }
 
@@ -129,6 +133,8 @@ pub(crate) struct Switch {
     pub opened: watch::Sender<u32>,
     /// The latest exchange step that is over.
     pub finished: watch::Sender<u32>,
+    /// When the first step ended, which shows that all nodes have all their links.
+    pub met: OnceLock<Instant>,
     pub interrupted: watch::Sender<Option<Interrupted>>,
     /// The paths of most exchanges, and then those of small ones if they differ.
     paths: Vec<Paths>,
@@ -145,13 +151,15 @@ impl Switch {
         peers: &[usize],
         writers: &[Arc<tokio::sync::Mutex<Writer>>],
     ) -> (Self, Vec<mpsc::UnboundedReceiver<Outgoing>>) {
-        let port = |(&peer, writer)| {
+        let port = |(&peer, writer): (_, &Arc<tokio::sync::Mutex<Writer>>)| {
+            let kept = writer.try_lock().expect("nothing has been written yet").kept.clone();
             let (queue, drain) = mpsc::unbounded_channel();
             let writer = Arc::downgrade(writer);
             (
                 Port {
                     peer,
                     transit: Transit::default(),
+                    kept,
                     staged: Mutex::default(),
                     queue,
                     unwritten: AtomicUsize::new(0),
@@ -169,6 +177,7 @@ impl Switch {
             gauges: setup.gauges.clone(),
             opened: watch::Sender::new(0),
             finished: watch::Sender::new(0),
+            met: OnceLock::new(),
             interrupted: watch::Sender::new(None),
             paths: [setup.grid]
                 .into_iter()

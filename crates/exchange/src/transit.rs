@@ -43,6 +43,10 @@ struct State {
     listening_since: Option<Instant>,
     /// The least apparent delay in microseconds, and when it was seen.
     least: Option<(i32, Instant)>,
+    /// See [`Stamp::received`].
+    received: u32,
+    /// When the peer last answered over another connection.
+    sign_of_life: Option<Instant>,
 }
 
 impl State {
@@ -65,8 +69,24 @@ impl Transit {
 
     /// For a frame that is written now.
     pub fn stamp(&self) -> Stamp {
-        let now = Instant::now();
-        Stamp { written: self.clock(now), least_delay: self.state.lock().least(now) }
+        let (now, state) = (Instant::now(), self.state.lock());
+        Stamp { written: self.clock(now), least_delay: state.least(now), received: state.received }
+    }
+
+    pub fn set_received(&self, frames: u32) {
+        self.state.lock().received = frames;
+    }
+
+    pub fn received(&self) -> u32 {
+        self.state.lock().received
+    }
+
+    pub fn note_sign_of_life(&self) {
+        self.state.lock().sign_of_life = Some(Instant::now());
+    }
+
+    pub fn has_sign_of_life(&self, within: Duration) -> bool {
+        self.state.lock().sign_of_life.is_some_and(|time| time.elapsed() < within)
     }
 
     pub fn inflow(&self) -> Inflow {

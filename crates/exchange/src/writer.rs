@@ -6,11 +6,13 @@
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::frame::{self, Envelope, Kind, Stamp};
+use crate::kept::Kept;
 use crate::outgoing::{Credit, Outgoing};
 
 pub(crate) struct Writer {
@@ -18,6 +20,8 @@ pub(crate) struct Writer {
     /// The sequence number of the next frame.
     number: u32,
     progress: Progress,
+    /// Gets each frame as soon as that has its number, so it does not matter how far a frame got on a connection that is replaced.
+    pub kept: Option<Arc<Kept>>,
 }
 
 /// How far the last frame has been written.
@@ -31,7 +35,24 @@ enum Progress {
 
 impl Writer {
     pub fn new(stream: impl AsyncWrite + Send + 'static) -> Self {
-        Self { stream: Box::pin(stream), number: 0, progress: Progress::Flushed }
+        Self { stream: Box::pin(stream), number: 0, progress: Progress::Flushed, kept: None }
+    }
+
+    /// Moves to a new connection, and writes again all that the peer may lack.
+    pub async fn resume(
+        &mut self,
+        stream: impl AsyncWrite + Send + 'static,
+        stamp: impl Fn() -> Stamp,
+    ) -> io::Result<()> {
+        (self.stream, self.progress) = (Box::pin(stream), Progress::Broken(ErrorKind::Interrupted.into()));
+        let frames = self.kept.as_ref().and_then(|kept| kept.unacknowledged());
+        for frame in frames.ok_or_else(|| io::Error::other("frames that it lacks have been forgotten"))? {
+            let (&(mut head), body) = frame.split_first_chunk::<{ frame::OVERHEAD }>().expect("a frame has a header");
+            frame::restamp(&mut head, stamp());
+            self.write_parts(&mut &mut [IoSlice::new(&head), IoSlice::new(body)][..]).await?;
+        }
+        self.progress = Progress::Flushed;
+        Ok(())
     }
 
     /// Whether the last frame is complete, so that another may be begun.
@@ -41,15 +62,17 @@ impl Writer {
 
     /// Finishes the last frame, and writes this one.
     pub async fn write(&mut self, outgoing: &mut Outgoing, stamp: Stamp) -> io::Result<()> {
-        // If this fails or is cancelled, the writer stays broken.
+        let len = outgoing.frame.len();
+        frame::seal(&mut outgoing.frame, len, self.take_number(), outgoing.step, outgoing.kind, stamp);
+        let frame = Arc::new(std::mem::take(&mut outgoing.frame));
+        self.keep(|| frame.clone());
+        // If this fails or is cancelled, the writer stays broken until it is resumed.
         match std::mem::replace(&mut self.progress, Progress::Broken(ErrorKind::Interrupted.into())) {
             Progress::Flushed => {}
             Progress::Begun(rest, _credit) => self.stream.write_all(&rest).await?,
             Progress::Broken(error) => return Err(error),
         }
-        let len = outgoing.frame.len();
-        frame::seal(&mut outgoing.frame, len, self.take_number(), outgoing.step, outgoing.kind, stamp);
-        self.stream.write_all(&outgoing.frame).await?;
+        self.stream.write_all(&frame).await?;
         self.stream.flush().await?;
         self.progress = Progress::Flushed;
         Ok(())
@@ -61,6 +84,7 @@ impl Writer {
         let mut head = frame::begin(frame::MESSAGE_OVERHEAD);
         message.write_head(&mut head);
         frame::seal(&mut head, frame::OVERHEAD + message.size(), self.take_number(), step, Kind::Messages, stamp);
+        self.keep(|| Arc::new([&head, message.bytes].concat()));
         self.write_at_once(&mut [IoSlice::new(&head), IoSlice::new(message.bytes)], Some(credit));
     }
 
@@ -69,7 +93,15 @@ impl Writer {
         assert!(self.is_flushed(), "frames are written one after another");
         let len = frame.len();
         frame::seal(&mut frame, len, self.take_number(), step, kind, stamp);
+        let frame = Arc::new(frame);
+        self.keep(|| frame.clone());
         self.write_at_once(&mut [IoSlice::new(&frame)], None);
+    }
+
+    fn keep(&self, frame: impl FnOnce() -> Arc<Vec<u8>>) {
+        if let Some(kept) = &self.kept {
+            kept.push(frame());
+        }
     }
 
     fn write_at_once(&mut self, mut unwritten: &mut [IoSlice], credit: Option<Credit>) {
@@ -101,8 +133,6 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use tokio::io::AsyncReadExt;
     use tokio::sync::Semaphore;
 
@@ -142,6 +172,8 @@ mod tests {
             pin!(writer.write(&mut ping, Stamp::default())).poll(&mut Context::from_waker(Waker::noop())).is_pending()
         );
         far.read_exact(&mut [0; 5]).await.unwrap();
-        assert!(!writer.is_flushed() && writer.write(&mut ping, Stamp::default()).await.is_err());
+        assert!(
+            !writer.is_flushed() && writer.write(&mut Outgoing::new(0, Kind::Ping, 0), Stamp::default()).await.is_err()
+        );
     }
 }

@@ -78,6 +78,17 @@ pub struct Fault {
     pub what: String,
 }
 
+/// A connection that stalled or broke. Unless it was given up, that was no fault of the job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConnectionEvent {
+    /// When that was acted on, in seconds since the start of the node.
+    pub at_seconds: f64,
+    /// The node at the other end.
+    pub node: usize,
+    /// What was done and why, with the kernel's figures for the connection.
+    pub what: String,
+}
+
 /// What one node did.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeLoad {
@@ -98,6 +109,9 @@ pub struct NodeLoad {
     pub messages: u64,
     /// Connections that its exchange kept open.
     pub connections: usize,
+    /// The first few that stalled or broke.
+    #[serde(default)]
+    pub connection_events: Vec<ConnectionEvent>,
     /// Messages that it handled as the leader.
     pub leader_messages: u64,
     /// The time that a barrier takes when no node is late for it.

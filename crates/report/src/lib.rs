@@ -36,7 +36,7 @@ pub use chromosomes::{Chromosomes, HiCLibrary, Relative, Scaffolding};
 pub use estimate::Estimate;
 pub use evaluation::{Discrepancies, EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
 pub use hifi::HifiUse;
-pub use job::{Fault, Job, NodeLoad, PhaseTime};
+pub use job::{ConnectionEvent, Fault, Job, NodeLoad, PhaseTime};
 pub use libraries::{Library, LibraryInserts, MatePairs, UsedFor};
 pub use long_reads::LongReadUse;
 pub use measurements::{ContigDepths, Measurements, RareKmers};

@@ -8,6 +8,7 @@
 
 mod endpoint;
 mod frame;
+mod kernel_view;
 mod secret;
 mod send_buffer;
 mod socket;
@@ -16,6 +17,7 @@ mod tls;
 
 pub use endpoint::{Duplex, Endpoint, PortReservation, Stream, listen};
 pub use frame::{read_frame, write_frame};
+pub use kernel_view::{TcpState, TcpWatch};
 pub use secret::Secret;
 pub use send_buffer::SendBuffer;
 pub use socket::forgo_read_ahead;

@@ -5,6 +5,7 @@
 
 use std::any::Any;
 use std::io::{self, ErrorKind, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-use crate::{SendBuffer, Stream};
+use crate::{SendBuffer, Stream, TcpWatch};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 /// The most bytes that are accepted from a peer before it is authenticated. A real handshake takes under 1 KiB in each
@@ -31,6 +32,13 @@ pub(crate) struct Socket {
     /// The bytes that all sockets of the endpoint have sent.
     sent: Arc<AtomicU64>,
     pub send_buffer: SendBuffer,
+    pub watch: TcpWatch,
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.watch.close();
+    }
 }
 
 impl Socket {
@@ -41,7 +49,7 @@ impl Socket {
             retransmit_soon(&tcp);
             avoid_bbr(&tcp);
         }
-        let send_buffer = SendBuffer::default();
+        let (send_buffer, watch) = (SendBuffer::default(), TcpWatch::new(tcp.as_raw_fd()));
         Ok(Self {
             tcp,
             ahead: Vec::new(),
@@ -50,6 +58,7 @@ impl Socket {
             allowance: Some(HANDSHAKE_BYTES_MAX),
             sent,
             send_buffer,
+            watch,
         })
     }
 
@@ -87,8 +96,6 @@ pub fn forgo_read_ahead(stream: &mut Stream) {
 /// still decides. Kernels before 6.15 refuse the option, which costs only time.
 #[cfg(target_os = "linux")]
 fn retransmit_soon(tcp: &TcpStream) {
-    use std::os::fd::AsRawFd;
-
     const TCP_RTO_MIN_US: libc::c_int = 45;
     let microseconds: libc::c_int = 20_000;
     let (value, size) = ((&raw const microseconds).cast(), size_of_val(&microseconds) as libc::socklen_t);

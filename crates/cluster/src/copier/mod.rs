@@ -311,7 +311,8 @@ impl Copier {
         stream::iter(due).for_each_concurrent(at_once, send).await;
 
         let used = takers.iter().filter(|it| it.has_records.initialized() && !it.has_failed.load(Relaxed));
-        join_all(Vec::from_iter(used.map(|it| rpc.call_within(CALL_LIMIT, it.node, &Request::Sync)))).await;
+        join_all(Vec::from_iter(used.map(|it| rpc.call_within(CALL_LIMIT, it.node, &Request::Sync { epoch: None }))))
+            .await;
         if has_advanced.load(Relaxed) {
             Round::Advanced
         } else if may_any_stay {

@@ -29,6 +29,7 @@ impl EpochContext {
     /// The whole team must call this.
     pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
         node.observe_steps(&team, &view);
+        team.keep_frames()?;
         let updates = JobUpdates(node.job_update.clone());
         let member = Member::new(&node.config, team, (view, &updates), &node.store, node.attempts.load(Relaxed))?;
         let [caller, prober] = [(); 2].map(|()| node.rpc.unconnected());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Answer, Backlog, Broker, Interrupted, Plea, Scheduler, Task, TaskKind};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::timeout;
 
 use super::context::Member;
@@ -24,9 +24,11 @@ const DISTANCES: [usize; 2] = [1, 3];
 #[derive(Default)]
 pub(crate) struct LatestBacklog {
     backlog: watch::Sender<Option<(u64, Arc<Backlog>)>>,
-    /// The epoch and the serial number of the latest request from each rank.
-    requests: Mutex<BTreeMap<usize, (u64, u64)>>,
+    /// The epoch and the serial number of the latest request from each rank, and its answer.
+    requests: Mutex<BTreeMap<usize, Answered>>,
 }
+
+type Answered = ((u64, u64), Arc<OnceCell<Result<Vec<Task>, String>>>);
 
 impl LatestBacklog {
     /// Answers a [`Request::Steal`]. The caller may be ahead of this node, and is then refused after the `limit`.
@@ -37,19 +39,25 @@ impl LatestBacklog {
         limit: Duration,
         (PleaId { epoch, rank, serial }, plea): (PleaId, Plea),
     ) -> Response {
-        // The caller takes only one answer to a request that has come twice. If that is this one, the epoch ends.
-        match self.requests.lock().entry(rank).or_default() {
-            latest if *latest < (epoch, serial) => *latest = (epoch, serial),
-            _ => return Response::Refused("the request has come twice".to_owned()),
-        }
-        let mut latest = self.backlog.subscribe();
-        let begun = latest.wait_for(|it| it.as_ref().is_some_and(|it| (it.0, it.1.pass) >= (epoch, plea.pass)));
-        let backlog = timeout(limit, async { begun.await.ok()?.clone() }).await.ok().flatten();
-        let grant = backlog.filter(|it| it.0 == epoch).map(|it| it.1.answer(&plea)).unwrap_or_default();
-        let tasks =
-            if grant.has_inputs() { scheduler.offload(|| grant.into_tasks()).await } else { grant.into_tasks() };
-        let tasks = tasks.inspect(|tasks| traffic.count_copied(bytes_of(tasks)));
-        tasks.map_or_else(|error| Response::Later(error.to_string()), Response::Tasks)
+        // A request that comes again gets the same answer, since the first may have been lost with its connection.
+        let answer = match self.requests.lock().entry(rank).or_default() {
+            latest if latest.0 > (epoch, serial) => return Response::Refused("a later request has come".to_owned()),
+            latest if latest.0 == (epoch, serial) => latest.1.clone(),
+            latest => {
+                *latest = ((epoch, serial), Arc::default());
+                latest.1.clone()
+            }
+        };
+        let grant = async || {
+            let mut latest = self.backlog.subscribe();
+            let begun = latest.wait_for(|it| it.as_ref().is_some_and(|it| (it.0, it.1.pass) >= (epoch, plea.pass)));
+            let backlog = timeout(limit, async { begun.await.ok()?.clone() }).await.ok().flatten();
+            let grant = backlog.filter(|it| it.0 == epoch).map(|it| it.1.answer(&plea)).unwrap_or_default();
+            let tasks =
+                if grant.has_inputs() { scheduler.offload(|| grant.into_tasks()).await } else { grant.into_tasks() };
+            tasks.inspect(|tasks| traffic.count_copied(bytes_of(tasks))).map_err(|error| error.to_string())
+        };
+        answer.get_or_init(grant).await.clone().map_or_else(Response::Later, Response::Tasks)
     }
 }
 

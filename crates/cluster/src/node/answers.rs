@@ -29,6 +29,7 @@ impl Node {
         let has_ended = self.follower.contact.borrow().has_ended;
         match self.greeting.answer(&mut stream, has_ended).await {
             Ok((Purpose::Link { job, epoch, from }, _)) => self.pending_links.arrive(job, epoch, from, stream),
+            Ok((Purpose::Renewal { job, epoch, request }, _)) => self.pending_links.renew(job, epoch, request, stream),
             Ok((purpose, is_client)) => {
                 let answer = |request, caller| self.clone().answer(purpose, request, caller);
                 let room = is_client.then_some(&self.clients_room);
@@ -106,21 +107,25 @@ impl Node {
                 .await
             }
             Request::Replicate { epoch, version, batch, durability } => {
-                self.store_replica(epoch, version, batch, durability).await
+                caller.show_work(self.store_replica(epoch, version, batch, durability)).await
             }
-            Request::Sync => context
-                .store
-                .sync()
+            Request::Sync { epoch: Some(epoch) } if !self.is_member_of(epoch) => {
+                Response::Later("the epoch is over".to_owned())
+            }
+            Request::Sync { .. } => caller
+                .show_work(context.store.sync())
                 .await
                 .map_or_else(|error| context.blame_own_disk(None, &error), |()| Response::Done),
             Request::Spare { job, request } => self.copier.answer(job, request).await,
             Request::Copy { key, version, part, body } => {
                 let limit = context.job_update.borrow().view.disk_timeout();
-                context.incoming_copies.take(&context.scheduler, limit, (key, version), (part, body)).await
+                caller
+                    .show_work(context.incoming_copies.take(&context.scheduler, limit, (key, version), (part, body)))
+                    .await
             }
             Request::Steal { id, plea } => {
                 let limit = context.job_update.borrow().view.link_timeout;
-                context.backlog.answer(&context.scheduler, &context.traffic, limit, (id, plea)).await
+                caller.show_work(context.backlog.answer(&context.scheduler, &context.traffic, limit, (id, plea))).await
             }
             Request::Directory | Request::Lookup { .. } if !context.config.spec.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
@@ -246,16 +251,19 @@ impl Node {
     }
 
     /// Stores a replica for a fellow member of the present team.
+    fn is_member_of(&self, epoch: u64) -> bool {
+        let heard = self.context.job_update.borrow();
+        heard.admitted && heard.view.epoch == epoch
+    }
+
     async fn store_replica(&self, epoch: u64, version: BatchVersion, batch: Bytes, durability: Durability) -> Response {
         self.context.traffic.count_batch();
         let Some(batch) = Batch::decode(batch).ok().filter(|batch| batch.digest() == version.digest) else {
             return Response::Later("a replica was damaged on its way".to_owned());
         };
         // The store's fence is not enough, since that of a new process may be behind.
-        let (is_member, limit) = {
-            let heard = self.context.job_update.borrow();
-            (heard.admitted && heard.view.epoch == epoch, heard.view.disk_timeout())
-        };
+        let is_member = self.is_member_of(epoch);
+        let limit = self.context.job_update.borrow().view.disk_timeout();
         let put = move |store: &Store| store.put(epoch, version, false, &batch);
         match if is_member { self.context.store.write(put, durability, limit).await } else { Ok(false) } {
             Ok(true) => Response::Done,

@@ -48,6 +48,12 @@ pub(crate) enum Purpose {
         node: usize,
         digest: u64,
     },
+    /// A new connection for a link.
+    Renewal {
+        job: u64,
+        epoch: u64,
+        request: thresh_exchange::Request,
+    },
 }
 
 /// What a node does with a replica before it answers: it only writes it, or it also syncs it.
@@ -120,7 +126,10 @@ pub(crate) enum Request {
     /// To a fellow member: keep a further copy of a part of a checkpoint.
     Copy { key: u64, version: u64, part: u64, body: Bytes },
     /// To any node: sync the replicas that it has been sent.
-    Sync,
+    Sync {
+        /// If it is given, only a member of that team may answer. A later process of its node may have lost what it was sent.
+        epoch: Option<u64>,
+    },
     /// To any node of the job with this id that is not leaving, whether or not there is a team.
     Spare { job: u64, request: SpareRequest },
     /// To any node: which process is it?

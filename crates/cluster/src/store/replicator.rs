@@ -10,11 +10,12 @@ use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
+use tokio::time::timeout;
 
 use super::open_calls::OpenCalls;
 use super::placement::Placement;
 use crate::protocol::{Durability, Request, Response};
-use crate::rpc::RpcClient;
+use crate::rpc::{RpcClient, late};
 use crate::source::{BatchVersion, SourceId};
 
 /// Counts whose turn it is among the partners. Each source has a counter of its own, so that it is spread evenly
@@ -140,21 +141,19 @@ impl Replicator {
 
     /// Has each of these ranks sync what it has been sent, however long that takes.
     pub async fn sync(&self, targets: BTreeSet<usize>) -> Result<(), Interrupted> {
-        let sync = |peer| async move { ensure_done(peer, self.caller.call(self.members[peer], &Request::Sync).await) };
+        let request = &Request::Sync { epoch: Some(self.epoch) };
+        let sync = |peer| async move { ensure_done(peer, self.call_without_limit(self.members[peer], request).await) };
         try_join_all(targets.into_iter().map(sync)).await.map(drop)
     }
 
     /// Calls a member, and waits long if it is busy but not if it is out of reach. Pings tell the two apart. The team's
     /// own links cannot, since in a large team not every pair of members has one.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
-        let pings = async {
-            loop {
-                tokio::time::sleep(self.link_timeout / 4).await;
-                self.prober.call_within(self.link_timeout, node, &Request::Ping).await?;
-            }
-        };
-        let call = self.caller.call_within(self.disk_timeout, node, request);
-        tokio::select! { biased; answer = call => answer, lost = pings => lost }
+        timeout(self.disk_timeout, self.call_without_limit(node, request)).await.map_err(|_| late(self.disk_timeout))?
+    }
+
+    async fn call_without_limit(&self, node: usize, request: &Request) -> io::Result<Response> {
+        self.caller.call_persistently((&self.prober, self.link_timeout), node, request).await
     }
 }
 

@@ -93,6 +93,8 @@ struct Pipe {
     is_reset: bool,
     /// Whether a firewall drops all of its packets, for good.
     is_forgotten: bool,
+    /// Nothing passes before this time.
+    stalled_until: Duration,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -150,6 +152,22 @@ impl Network {
     /// Nothing passes any longer over the connections that are open, and nobody is told. New ones work.
     pub fn forget_connections(&mut self) {
         self.pipes.iter_mut().for_each(|pipe| pipe.is_forgotten = true);
+    }
+
+    /// Breaks the connections that are open between two ports.
+    pub fn reset_between(&mut self, from: Port, to: Port) {
+        self.open_pipes_between(from, to).into_iter().for_each(|index| self.reset_connection(index));
+    }
+
+    /// For a time, nothing passes one way over the connections that are open between two ports. New ones work.
+    pub fn stall(&mut self, from: Port, to: Port, time: Duration) {
+        self.open_pipes_between(from, to)
+            .into_iter()
+            .for_each(|index| self.pipes[index].stalled_until = self.now + time);
+    }
+
+    fn open_pipes_between(&self, from: Port, to: Port) -> Vec<usize> {
+        self.open_pipes_from(from).into_iter().filter(|&index| self.pipes[index].to == to).collect()
     }
 
     fn open_pipes_from(&self, port: Port) -> Vec<usize> {
@@ -299,6 +317,9 @@ impl Network {
     fn deliver(&mut self, index: usize) {
         let (Pipe { from, to, .. }, now) = (&self.pipes[index], self.now);
         let (from, to, is_reader_gone) = (*from, *to, self.pipes[index ^ 1].is_writer_gone);
+        if now < self.pipes[index].stalled_until {
+            return;
+        }
         if !self.passes(from, to) || self.pipes[index].is_forgotten {
             // The sender tries again, after a while.
             let next = self.pipes[index].flying.front_mut().filter(|(due, _)| *due <= now);

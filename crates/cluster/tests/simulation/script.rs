@@ -72,9 +72,12 @@ impl Script {
 
     /// Like [`Script::new`], but every message takes exactly this long.
     pub fn with_latency(hosts: &[usize], latency: Duration) -> Self {
-        let mut job = Self::new(hosts);
-        job.cluster.fix_turns(latency);
-        job
+        Self::new(hosts).with_fixed_latency(latency)
+    }
+
+    pub fn with_fixed_latency(mut self, latency: Duration) -> Self {
+        self.cluster.fix_turns(latency);
+        self
     }
 
     /// Like [`Script::new`], but the nodes are started as those of `--peers` are.

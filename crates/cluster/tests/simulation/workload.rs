@@ -51,7 +51,7 @@ pub struct Workload {
     /// How the name of every OUT begins.
     out: String,
     pub has_shared_out: bool,
-    memory: u64,
+    pub memory: u64,
     /// Whether each process has memory of its own size instead.
     has_unequal_memory: bool,
     pub send_budget: usize,

@@ -30,12 +30,14 @@ use self::riders::Rider;
 use self::sharing::Sharing;
 pub use self::sharing::{Answer, Broker, SharedTasks, TaskKind};
 use crate::frame::Kind;
-use crate::link::Link;
+use crate::kept::{Allowance, Kept};
+use crate::link::{Half, Halves, Link, Source};
 use crate::outgoing::Outgoing;
+use crate::renewal::{Event, Watchman};
 use crate::steps::Steps;
 use crate::switch::Switch;
 use crate::writer::Writer;
-use crate::{Capacity, Connection, Gauges, Inflow, Interrupted, Result, Scheduler, Setup, Shares, Step};
+use crate::{Capacity, Gauges, Inflow, Interrupted, Request, Result, Scheduler, Setup, Shares, Step, Wire};
 
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
@@ -53,6 +55,9 @@ pub struct Team {
     steps: Steps,
     behind: Mutex<Vec<Behind>>,
     sharing: Sharing,
+    /// There is none unless the links can be renewed.
+    allowance: Option<Arc<Allowance>>,
+    watchman: mpsc::UnboundedSender<Event>,
     _tasks: JoinSet<()>,
 }
 
@@ -71,25 +76,43 @@ impl Interrupter {
 
 impl Team {
     /// Serves one connection to each of [`Grid::peers`](crate::Grid::peers), given in that order, on the current Tokio runtime.
-    pub fn new(setup: Setup, connections: Vec<impl Connection>) -> Self {
+    pub fn new(setup: Setup, connections: Vec<impl Into<Wire>>) -> Self {
         let peers = setup.grid.peers(setup.rank);
         assert_eq!(peers.len(), connections.len(), "one connection for each peer");
-        let (readers, writers): (Vec<_>, Vec<_>) = connections.into_iter().map(tokio::io::split).unzip();
-        let writers: Vec<_> = writers.into_iter().map(|half| Arc::new(Writer::new(half).into())).collect();
+        let allowance = Arc::<Allowance>::default();
+        let (mut readers, mut writers, mut kernels) = (Vec::new(), Vec::new(), Vec::new());
+        for Wire { stream, kernel } in connections.into_iter().map(Into::into) {
+            let (reader, writer) = tokio::io::split(stream);
+            let mut writer = Writer::new(writer);
+            writer.kept = setup.dialler.is_some().then(|| Arc::new(Kept::new(allowance.clone())));
+            readers.push(reader);
+            writers.push(Arc::new(writer.into()));
+            kernels.push(kernel);
+        }
         let (switch, queues) = Switch::new(&setup, &peers, &writers);
         let switch = Arc::new(switch);
         // Nodes that relay share their hosts with many others, and there the frames cost more than the losses.
         let pings_tails = setup.spans_hosts && !setup.grid.is_relayed();
-        let link_readers = setup.link_readers.unwrap_or_else(Handle::current);
+        let (link_readers, link_timeout) = (setup.link_readers.unwrap_or_else(Handle::current), setup.link_timeout);
         let helpers = (setup.threads / 2 / peers.len().max(1)).saturating_sub(1);
-        let (mut tasks, mut values) = (JoinSet::new(), Vec::new());
-        for (port, ((reader, writer), queue)) in readers.into_iter().zip(writers).zip(queues).enumerate() {
+        let (mut tasks, mut values, mut all_halves) = (JoinSet::new(), Vec::new(), Vec::new());
+        let (watchman, events) = mpsc::unbounded_channel();
+        for (port, ((stream, writer), queue)) in readers.into_iter().zip(writers).zip(queues).enumerate() {
             let (value_sender, value_receiver) = mpsc::channel(1);
-            let link = Link { switch: switch.clone(), port, link_timeout: setup.link_timeout, pings_tails, helpers };
-            tasks.spawn_on(link.clone().read(reader, value_sender), &link_readers);
-            tasks.spawn(link.write(writer, queue));
+            let ((readers, renewed), (writers, new_writers)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+            let link =
+                Link { switch: switch.clone(), port, link_timeout, pings_tails, helpers, watchman: watchman.clone() };
+            let source = Source { half: Half { generation: Default::default(), stream }, renewed };
+            tasks.spawn_on(link.clone().read(source, value_sender), &link_readers);
+            tasks.spawn(link.write(writer, queue, new_writers));
             values.push(Mutex::new(value_receiver));
+            all_halves.push(Halves { readers, writers });
         }
+        let allowance = setup.dialler.map(|dialler| {
+            let links = kernels.into_iter().zip(all_halves);
+            tasks.spawn(Watchman::new(switch.clone(), dialler, link_timeout, links).run(events));
+            allowance
+        });
         Self {
             switch,
             values,
@@ -104,8 +127,25 @@ impl Team {
             steps: Steps::default(),
             behind: Mutex::default(),
             sharing: Sharing::default(),
+            allowance,
+            watchman,
             _tasks: tasks,
         }
+    }
+
+    /// Lets the links keep what they have written until it has arrived, in memory of the pool, which may have to spill for that.
+    /// Until this is called, a link that has large frames under way cannot be renewed.
+    pub fn keep_frames(&self) -> Result<()> {
+        if let Some(allowance) = &self.allowance {
+            allowance.grant(&self.pool, self.peers().len())?;
+        }
+        Ok(())
+    }
+
+    /// Takes a connection that a member's [`Dialler`](crate::Dialler) has made.
+    pub fn accept_renewal(&self, request: Request, wire: Wire) {
+        // Without a watchman the connection is closed, which declines the request.
+        let _ = self.watchman.send(Event::Asked(request, wire));
     }
 
     /// This node's place in the team, from 0.
@@ -336,6 +376,7 @@ impl Team {
 
     #[track_caller]
     pub(crate) fn end_step(&self, kind: &'static str) {
+        self.switch.met.get_or_init(Instant::now);
         self.steps.end(kind, self.rank());
     }
 

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use thresh_report::{NodeLoad, PhaseTime};
+use thresh_report::{ConnectionEvent, NodeLoad, PhaseTime};
 use tokio::time::Instant;
 
 use super::StepLog;
 use crate::protocol::messages::Phase;
+
+/// A node records only its first so many troubles with connections.
+const MOST_CONNECTION_EVENTS: usize = 8;
 
 /// Running totals of what a node has used. A phase has used the difference between those at its two ends.
 #[derive(Clone, Copy, Default)]
@@ -36,6 +39,13 @@ impl RunStats {
         self.steps.enter(phase);
         let start_seconds = self.end_phase(usage);
         self.phases.push(PhaseTime { phase: phase.to_string(), k, start_seconds, seconds: 0.0 });
+    }
+
+    pub fn note_connection(&mut self, node: usize, what: String) {
+        if self.load.connection_events.len() < MOST_CONNECTION_EVENTS {
+            let at_seconds = self.started.elapsed().as_secs_f64();
+            self.load.connection_events.push(ConnectionEvent { at_seconds, node, what });
+        }
     }
 
     /// Gives the time since the start.

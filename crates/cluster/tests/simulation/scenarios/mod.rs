@@ -5,6 +5,7 @@
 //! never sends that half again.
 
 mod churn;
+mod connections;
 mod copies;
 mod elasticity;
 mod endurance;
@@ -38,6 +39,9 @@ scenarios! {
     churn::twenty_losses_at_any_moments_change_no_byte: 12,
     churn::a_loss_while_publishing_does_not_undo_the_contigs: 4,
     churn::hosts_that_fall_silent_together_cost_one_epoch: 12,
+    connections::connections_that_stall_for_ten_seconds_cost_under_three: 12,
+    connections::connections_that_keep_stalling_and_breaking_change_no_byte: 12,
+    connections::a_stalled_connection_to_a_partner_keeps_a_client_waiting_for_under_three_seconds: 4,
     copies::leaving_hosts_hand_over_to_a_host_that_stands_by: 8,
     copies::the_only_heir_gets_all_batches_however_slow_it_is: 6,
     copies::hosts_that_have_handed_over_take_no_more_batches: 16,

@@ -1,0 +1,79 @@
+//! Single connections stall or break between hosts that are sound. That must cost no epoch, and little time.
+
+use std::time::Duration;
+
+use crate::entropy::{millis, one_in, pick};
+use crate::lanes;
+use crate::network::Port;
+use crate::script::{Script, seconds};
+use crate::workload::Workload;
+
+const HOSTS: usize = 6;
+
+/// The default assembly of shared files, whose first team is at work.
+fn at_work() -> Script {
+    let mut workload = Workload::streamed(&Vec::from_iter(0..HOSTS));
+    // With the least memory, a link keeps too little to be renewed.
+    workload.memory = 1 << 30;
+    workload.spec.options = thresh_rules::Options::DEFAULT;
+    lanes::share_polyploid(&mut workload);
+    let mut job = Script::of(workload).with_fixed_latency(Duration::from_millis(2));
+    job.start_all();
+    job.wait_until("all are at work", |job| (0..HOSTS).all(|node| job.epoch_at_work(node).is_some()));
+    job
+}
+
+fn any_two() -> [Port; 2] {
+    let first = fastrand::usize(..HOSTS);
+    [first, (first + fastrand::usize(1..HOSTS)) % HOSTS]
+}
+
+#[track_caller]
+fn assert_ends_in_its_epoch(job: &mut Script, epoch: u64) -> Duration {
+    let (status, took) = job.assemble();
+    assert!(status.epoch == epoch && status.faults.is_empty(), "{:?}", status.faults);
+    took
+}
+
+/// The simulated kernel tells nothing, so the stall shows only by its silence. The rest of the job takes under two seconds.
+pub fn connections_that_stall_for_ten_seconds_cost_under_three() -> Script {
+    let mut job = at_work();
+    let (epoch, [from, to]) = (job.status().epoch, any_two());
+    job.wait(millis(0..=300));
+    job.network().stall(from, to, seconds(10));
+    if one_in(2) {
+        job.network().stall(to, from, seconds(10));
+    }
+    let took = assert_ends_in_its_epoch(&mut job, epoch);
+    assert!(took > seconds(1) && took < seconds(2 + 3), "it took {took:?}");
+    job
+}
+
+pub fn connections_that_keep_stalling_and_breaking_change_no_byte() -> Script {
+    let mut job = at_work();
+    let epoch = job.status().epoch;
+    for _ in 0..8 {
+        job.wait(millis(0..=200));
+        let [from, to] = any_two();
+        match one_in(2) {
+            true => job.network().stall(from, to, pick(&[seconds(1), seconds(3600)])),
+            false => job.network().reset_between(from, to),
+        }
+    }
+    assert_ends_in_its_epoch(&mut job, epoch);
+    job
+}
+
+pub fn a_stalled_connection_to_a_partner_keeps_a_client_waiting_for_under_three_seconds() -> Script {
+    let mut job = Script::large(HOSTS);
+    job.save_half();
+    job.load();
+    let (epoch, undisturbed, victim) = (job.status().epoch, job.time_for_batches(300), fastrand::usize(..HOSTS));
+    job.others(&[victim]).into_iter().for_each(|other| job.network().stall(other, victim, seconds(10)));
+    let took = job.time_for_batches(300);
+    assert!(took < undisturbed + seconds(3), "it took {took:?}, against {undisturbed:?}");
+    job.wait(seconds(12));
+    job.end_load();
+    assert_ends_in_its_epoch(&mut job, epoch);
+    job
+}

@@ -1,0 +1,142 @@
+//! The frames that a link has written and its peer has yet to acknowledge, so that a new connection can carry them again.
+//!
+//! Every frame says how many its sender has received, so acknowledging costs no frame. Nor does keeping ever hold a link up:
+//! one that has too many forgets its oldest. Those have mostly reached the peer's kernel by then. If they have not, the link
+//! cannot be renewed until they do.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use thresh_pool::{Pool, Reservation};
+
+/// Any link may keep this much, which is enough for pings and end marks.
+const LEAST_BYTES: usize = 4 << 10;
+/// The kernel and TLS hold less than this for one connection.
+const MOST_BYTES: usize = 6 << 20;
+/// Nor do they hold more than this for all, since the send buffers of many links are bounded.
+const MOST_BYTES_OF_NODE: usize = 256 << 20;
+/// The frames take at most this part of the pool.
+const POOL_PER_KEPT_BYTE: u64 = 24;
+
+/// What the links of a node may keep together. Half of it is divided among them, and the rest goes to those that come first.
+#[derive(Default)]
+pub(crate) struct Allowance {
+    for_each_link: AtomicUsize,
+    common: AtomicUsize,
+    common_used: AtomicUsize,
+    reservation: Mutex<Option<Reservation>>,
+}
+
+impl Allowance {
+    pub fn grant(&self, pool: &Arc<Pool>, links: usize) -> std::io::Result<()> {
+        let bytes = ((pool.limit() / POOL_PER_KEPT_BYTE) as usize).min(links * MOST_BYTES).min(MOST_BYTES_OF_NODE);
+        *self.reservation.lock() = Some(pool.reserve(bytes)?);
+        self.for_each_link.store(bytes / 2 / links.max(1), Relaxed);
+        self.common.store(bytes / 2, Relaxed);
+        Ok(())
+    }
+}
+
+/// The frames of one link.
+pub(crate) struct Kept {
+    allowance: Arc<Allowance>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The number of the oldest frame, or else of the next.
+    first: u32,
+    frames: VecDeque<Arc<Vec<u8>>>,
+    bytes: usize,
+    /// How many of those bytes count against the common half.
+    borrowed: usize,
+    /// The number of the first frame that the peer is not known to have.
+    acknowledged: u32,
+}
+
+impl State {
+    fn forget_oldest(&mut self) {
+        if let Some(frame) = self.frames.pop_front() {
+            (self.first, self.bytes) = (self.first.wrapping_add(1), self.bytes - frame.capacity());
+        }
+    }
+}
+
+/// Frames are numbered round and round, and far fewer than half of the numbers are ever under way.
+fn precedes(number: u32, other: u32) -> bool {
+    (other.wrapping_sub(number) as i32) > 0
+}
+
+impl Kept {
+    pub fn new(allowance: Arc<Allowance>) -> Self {
+        Self { allowance, state: Mutex::default() }
+    }
+
+    /// Takes the link's next frame.
+    pub fn push(&self, frame: Arc<Vec<u8>>) {
+        let mut state = self.state.lock();
+        state.bytes += frame.capacity();
+        state.frames.push_back(frame);
+        let Allowance { common, common_used, .. } = &*self.allowance;
+        while self.settle(&mut state) > 0
+            && (common_used.load(Relaxed) > common.load(Relaxed) || state.bytes > MOST_BYTES)
+        {
+            state.forget_oldest();
+        }
+    }
+
+    /// Is told that the peer has received so many frames.
+    pub fn acknowledge(&self, received: u32) {
+        let mut state = self.state.lock();
+        if precedes(state.acknowledged, received) {
+            state.acknowledged = received;
+            while precedes(state.first, received) && !state.frames.is_empty() {
+                state.forget_oldest();
+            }
+            self.settle(&mut state);
+        }
+    }
+
+    /// All frames that the peer may lack, unless some have been forgotten.
+    pub fn unacknowledged(&self) -> Option<Vec<Arc<Vec<u8>>>> {
+        let state = self.state.lock();
+        (!precedes(state.acknowledged, state.first)).then(|| state.frames.iter().cloned().collect())
+    }
+
+    /// Brings the common half up to date, and gives what this link uses of it.
+    fn settle(&self, state: &mut State) -> usize {
+        let own = (LEAST_BYTES + self.allowance.for_each_link.load(Relaxed)).min(MOST_BYTES);
+        let borrowed = state.bytes.saturating_sub(own);
+        if borrowed != state.borrowed {
+            self.allowance.common_used.fetch_add(borrowed.wrapping_sub(state.borrowed), Relaxed);
+            state.borrowed = borrowed;
+        }
+        borrowed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_keeps_its_share_whatever_another_has_taken_and_knows_when_it_has_forgotten_too_much() {
+        let allowance = Arc::<Allowance>::default();
+        allowance.grant(&Pool::new(40 * LEAST_BYTES as u64 * POOL_PER_KEPT_BYTE, std::env::temp_dir()), 2).unwrap();
+        let [greedy, modest] = [(); 2].map(|()| Kept::new(allowance.clone()));
+        let push = |kept: &Kept, count| (0..count).for_each(|number| kept.push(Arc::new(vec![number; LEAST_BYTES])));
+        let numbers = |kept: &Kept| kept.unacknowledged().map(|frames| Vec::from_iter(frames.iter().map(|it| it[0])));
+        push(&greedy, 40);
+        push(&modest, 11);
+        assert_eq!((numbers(&greedy), numbers(&modest)), (None, Some((0..11).collect())));
+        greedy.acknowledge(8);
+        assert_eq!(numbers(&greedy), None);
+        greedy.acknowledge(9);
+        assert_eq!(numbers(&greedy), Some((9..40).collect()));
+        [39, 20].into_iter().for_each(|received| greedy.acknowledge(received));
+        assert_eq!((numbers(&greedy), allowance.common_used.load(Relaxed)), (Some(vec![39]), 0));
+    }
+}

@@ -1,0 +1,44 @@
+# A stalled connection no longer ends the epoch
+
+**The problem.** In a job of 94 Gb on 240 hosts, one connection between two sound hosts delivered nothing for 8.8 s. The pings queue in the same stream, so the link counted as
+lost. No host was dropped, but the new epoch cost 55 s. No TCP counters had been kept, so the cause is a guess: backing off after drops at an overloaded receiver.
+
+**What there is now.** Either end [dials again](../crates/exchange/src/renewal/mod.rs), and both write again the frames that the other lacks. The calls that carry batches, checkpoints
+and tasks [are sent again](../crates/cluster/src/rpc/persistent.rs) on a new connection too. Each event is logged with the kernel's figures, and those of links are in `run.json`.
+
+| Six processes in a network namespace, all connections between two of them | `a0476b4d` | Now |
+|---|---|---|
+| All their packets dropped for good, by `nft` | A new epoch after 4.4 s | The link is replaced after 1.2 s, and the connection for calls 1 s after its next use. The same epoch |
+| Reset | A new epoch | Replaced after 34 ms. The same epoch |
+
+These are single runs on a busy machine, with the same contigs. The simulator has no kernel's view, and there a stall is noticed by its silence, within 2 s.
+That way takes a quarter of the link's time-out and a second, so 3.2 s on 240 hosts. It is needed only where something other than TCP stalls, such as a proxy.
+
+## How to keep the frames
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Only wait longer, and cap TCP's back-off with `TCP_RTO_MAX_MS` | It keeps the epoch, but a stall of 10 s still costs 10, and a reset is not covered. With a new connection after one second the cap has nothing left to do. Waiting stayed as the fallback |
+| A frame holds its part of the send budget until it is acknowledged | It needs no memory, and renewing would always be possible. But the budget is 8 MB on 64 hosts and 30 MB on 240, while the kernel holds 64 MB more. So far less could be under way, and acknowledgements would need frames of their own and an argument against deadlock. Not built |
+| Keep the ciphertext that the kernel has not had acknowledged | It is the least to keep, but lies below what the simulator replaces. Not built |
+| **Keep frames in a 24th of the pool, and forget the oldest** | Acknowledgements ride in each header, and nothing ever waits for them. The frames that matter are the newest, since the older ones are in the peer's kernel. If too little was kept, a stall is waited out for up to four time-outs while the peer answers, and a reset ends the epoch |
+
+A large message that a thread writes directly is now copied once. Nodes that all share one host keep nothing.
+
+## Noticing
+
+Pinging every link each half second would cost 480 frames a second on each of 240 hosts. The sender's kernel already knows: `TCP_INFO` shows that the same packet has timed out several times, which
+a receiver that is merely slow does not cause. One task reads that for all links four times a second.
+
+## What went wrong on the way
+
+- **A link that stalled before its first frame was never renewed,** since a peer is silent until it has all its links. That excuse now ends with the team's first step.
+- **A request for tasks was refused if it came twice,** which ended the epoch whenever the answer was lost. The owner now remembers its last answer to each partner.
+- **A `Sync` that is sent again could reach a later process of the node,** which has lost what the first was sent. It now names its epoch.
+- **A path that loses only large packets** lets new connections be made for ever. A link fails if two in a row bring no new frame.
+- When a team is replaced, all links break at once. Dialling them all would double the handshakes of a new epoch, so one is tried first.
+
+## Limits
+
+- A new connection has the kernel's own send buffer, and not its share of the bounded ones.
+- If no new connection can be made between two hosts either, their link is broken as before, and one of them is left out.
