@@ -45,6 +45,10 @@ impl KernelView for Tcp {
         self.0.state().is_some_and(|state| state.is_stalled())
     }
 
+    fn is_all_acknowledged(&self) -> bool {
+        self.0.state().is_some_and(|state| state.is_all_acknowledged())
+    }
+
     fn describe(&self) -> Option<String> {
         self.0.state().map(|state| state.to_string())
     }

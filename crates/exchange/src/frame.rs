@@ -24,6 +24,9 @@ pub(crate) enum Kind {
     Value,
     /// An empty frame that shows that an idle link is alive.
     Ping,
+    /// The two other kinds of end mark, which carry [`remainders`](crate::remainders) on their first and on their second hop.
+    Bundle,
+    Relayed,
 }
 
 /// What [`transit`](crate::transit) needs to tell how long a frame has taken, and an acknowledgement. Both times are in
@@ -75,7 +78,8 @@ impl<'a> Frame<'a> {
         let number = u32::from_le_bytes(take(&mut body)?);
         let step = u32::from_le_bytes(take(&mut body)?);
         let [kind] = take(&mut body)?;
-        let kind = *[Kind::Messages, Kind::End, Kind::Value, Kind::Ping].get(usize::from(kind))?;
+        let kind = *[Kind::Messages, Kind::End, Kind::Value, Kind::Ping, Kind::Bundle, Kind::Relayed]
+            .get(usize::from(kind))?;
         let written = i32::from_le_bytes(take(&mut body)?);
         let least_delay = Some(i32::from_le_bytes(take(&mut body)?)).filter(|&delay| delay != i32::MIN);
         let received = u32::from_le_bytes(take(&mut body)?);

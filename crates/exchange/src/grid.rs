@@ -7,7 +7,7 @@
 //! row to its receiver's column, and then along that column, so each of n nodes has only about 2√n links. If the last
 //! row is short, its nodes use a full row to reach the columns that theirs lacks.
 //!
-//! A large team that sends directly still relays its *small* exchanges, which would otherwise consist mostly of end marks.
+//! A large team that sends directly still relays its [`remainders`](crate::remainders), or many exchanges would consist mostly of end marks.
 
 use serde::{Deserialize, Serialize};
 
@@ -36,12 +36,8 @@ const LIGHT_BYTES_PER_LINK: usize = 8 << 10;
 /// One thread finishes a remainder of so many bytes in about ten milliseconds. The team would need ten to thirty steps.
 const LEAST_GATHERED_BYTES: usize = 1 << 20;
 
-/// A team of more nodes than this relays its small exchanges. It then sends under a quarter as many end marks.
+/// A team of more nodes than this relays its remainders. It then sends under a third as many end marks.
 const ALWAYS_DIRECT_NODES_MAX: usize = 48;
-
-/// An exchange is small if a node sends no more than this for each link. Relaying so many bytes takes less time than an
-/// end mark.
-const SMALL_BYTES_PER_LINK: usize = 8 << 10;
 
 impl Routing {
     /// Settles [`Routing::Auto`] for a job of so many nodes, of which at most `nodes_per_host` share a host. Without
@@ -81,20 +77,15 @@ impl Grid {
         Self { size, columns: if is_square { (size - 1).isqrt() + 1 } else { size }, is_relayed, root: 0 }
     }
 
-    /// The grid along which small exchanges go, unless it is this one. Its links are among this one's.
-    pub(crate) fn for_small_exchanges(self) -> Option<Self> {
+    /// The grid along which remainders go, if they are relayed and other messages are not.
+    pub(crate) fn for_remainders(self) -> Option<Self> {
         (!self.is_relayed && self.size > ALWAYS_DIRECT_NODES_MAX).then(|| Self::new(self.size, Routing::TwoHop))
     }
 
-    /// The most bytes that the whole team sends in a small exchange.
-    pub(crate) fn small_bytes(&self) -> u64 {
-        (SMALL_BYTES_PER_LINK * self.size) as u64 * self.size as u64
-    }
-
     /// The most bytes that the whole team sends in a light exchange. Each head can then pass on its part in the time that
-    /// a small exchange takes.
+    /// an exchange of remainders takes.
     pub(crate) fn light_bytes_of_team(&self) -> u64 {
-        let most = self.for_small_exchanges().map_or(usize::MAX, |small| LIGHT_BYTES_PER_LINK * 2 * small.columns);
+        let most = self.for_remainders().map_or(usize::MAX, |small| LIGHT_BYTES_PER_LINK * 2 * small.columns);
         let per_head = self.light_bytes().min(most);
         (per_head * self.heads().len()) as u64
     }
@@ -132,6 +123,11 @@ impl Grid {
         let in_row = from - from % self.columns + column;
         let full_rows = self.size / self.columns;
         if in_row < self.size { in_row } else { from % self.columns % full_rows * self.columns + column }
+    }
+
+    /// Whether `to` is the node to which `from` hands all messages for another column.
+    pub(crate) fn is_first_hop(&self, from: usize, to: usize) -> bool {
+        self.hop(from, to) == Hop::First && self.next(from, to) == to
     }
 
     pub(crate) fn hop(&self, from: usize, to: usize) -> Hop {

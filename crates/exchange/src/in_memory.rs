@@ -148,27 +148,30 @@ mod tests {
         }
     }
 
+    /// In the last steps, some links have much to carry, some a little, and some nothing.
     #[test]
     fn small_exchanges_of_a_large_team_take_few_frames_and_may_alternate_with_others() {
         const BUDGET: usize = 64 << 10;
+        let len = |step: u64, from: usize, to: usize| match step {
+            1 | 5 => Some(1),
+            2 | 3 => Some(3000),
+            4 => Some(0),
+            _ => [None, Some(9), Some(9), Some(200), Some(3000)][(from * 7 + to * to + step as usize) % 5],
+        };
         for size in [49, 50, 62] {
             Team::run_on_grid(Grid::new(size, Routing::Direct), 1, BUDGET, u64::MAX, |team| {
-                for (step, is_small, len) in
-                    [(1, true, 1), (2, false, 3000), (3, true, 3000), (4, true, 0), (5, false, 1)]
-                {
-                    let inbox = Arc::new(parking_lot::Mutex::new(Vec::<crate::Message>::new()));
+                for step in 1..9 {
+                    let (inbox, rank) = (Arc::new(parking_lot::Mutex::new(Vec::<crate::Message>::new())), team.rank());
+                    let content = |from, to| len(step, from, to).map(|len| vec![to as u8; len]);
                     let send = |post: &crate::Post| {
-                        post.add(crate::Sums::of([(size * len) as u64]));
-                        (0..size).try_for_each(|to| post.send(to, step, &vec![to as u8; len]))
+                        post.add(crate::Sums::of([1 << rank]));
+                        (0..size).try_for_each(|to| content(rank, to).map_or(Ok(()), |it| post.send(to, step, &it)))
                     };
-                    let volume = if is_small { crate::Volume::Small } else { crate::Volume::Full };
-                    assert_eq!(
-                        team.exchange_summing(volume, inbox.clone(), send).unwrap().1.0[0],
-                        (size * size * len) as u64
-                    );
+                    let sums = team.exchange_summing(crate::Volume::Full, inbox.clone(), send).unwrap().1;
+                    assert_eq!(sums.0[0], (1 << size) - 1);
                     let mut got: Vec<_> = inbox.lock().drain(..).map(|it| (it.from, it.tag, it.bytes)).collect();
                     got.sort();
-                    assert!(got.into_iter().eq((0..size).map(|from| (from, step, vec![team.rank() as u8; len]))));
+                    assert!(got.into_iter().eq((0..size).filter_map(|from| Some((from, step, content(from, rank)?)))));
                     assert!(step > 1 || team.gauges().sent().0 < size as u64 / 2);
                 }
                 assert!(team.gauges().peak_buffered() <= BUDGET as u64);
@@ -178,7 +181,7 @@ mod tests {
 
     #[test]
     fn a_node_that_has_ended_holds_up_nobody_while_it_works_on() {
-        for grid in grids() {
+        for grid in grids().chain([Grid::new(50, Routing::Direct)]) {
             let finished = AtomicUsize::new(0);
             Team::run_on_grid(grid, 1, 4096, u64::MAX, |team| {
                 let end_early = |post: &crate::Post| {

@@ -32,7 +32,7 @@
 //! `team` is the interface. It hands each message to the node's `switch`, which adds it to an `outgoing` `frame` for
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
 //! frames that it reads. If its connection fails, `renewal` makes another, and the frames that were `kept` go again.
-//! `termination` decides when a full exchange is over, and `light` routes a light one. `shares`
+//! `termination` decides when a full exchange is over, or in a large team `remainders`, and `light` routes a light one. `shares`
 //! says which node owns a hash, `transit` measures how long frames take, and `steps` times the barriers.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -46,6 +46,7 @@ mod kept;
 mod light;
 mod link;
 mod outgoing;
+mod remainders;
 mod renewal;
 mod scan;
 mod scheduler;

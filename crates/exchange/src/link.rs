@@ -17,18 +17,19 @@ use tokio::time::{Instant, timeout};
 
 use crate::frame::{self, Envelope, Frame, Kind};
 use crate::outgoing::Outgoing;
+use crate::remainders::Mark;
 use crate::renewal::{self, Generation};
 use crate::sequence::{Arrival, Sequence};
 use crate::switch::Switch;
-use crate::termination::Event;
 use crate::writer::Writer;
-use crate::{Connection, Interrupted, Result, Sums};
+use crate::{Connection, Interrupted, Result};
 
 /// An idle link is pinged this many times within the time after which its reader would give it up.
 pub(crate) const PINGS_PER_TIMEOUT: u32 = 4;
 /// A silent link that cannot be renewed gets this many time-outs, as long as its peer answers over other connections.
 const TIMEOUTS_WHILE_ALIVE: u32 = 4;
-/// On a network, the last frame of a step is followed by a ping after this long, unless another frame has followed it.
+/// On a network, the last frame of a step is followed by a ping after this long, unless another frame has followed it or
+/// the kernel knows that it has arrived.
 ///
 /// TCP notices a lost packet quickly only if a later one arrives. Otherwise it waits for a time-out, and the whole team
 /// waits with it. On 240 hosts that cost 0.3 s in one step of 13.
@@ -122,7 +123,12 @@ impl Link {
                 if self.pings_tails && ends_step { TAIL_PING_DELAY } else { self.link_timeout / PINGS_PER_TIMEOUT };
             if taken.is_none() {
                 let Ok(outgoing) = timeout(idle, queue.recv()).await else {
-                    port.ping();
+                    let has_arrived =
+                        ends_step && port.kernel.lock().as_ref().is_some_and(|it| it.is_all_acknowledged());
+                    if !(self.pings_tails && has_arrived) {
+                        port.ping();
+                    }
+                    ends_step = false;
                     continue;
                 };
                 *taken = outgoing;
@@ -130,7 +136,7 @@ impl Link {
             let mut writer = writer.lock().await;
             let mut outgoing = taken.take().expect("the switch outlives its links");
             port.note_taken();
-            ends_step = matches!(outgoing.kind, Kind::End | Kind::Value);
+            ends_step = !matches!(outgoing.kind, Kind::Messages | Kind::Ping);
             if outgoing.kind != Kind::Ping {
                 self.switch.gauges.count_frame(outgoing.frame.len());
             }
@@ -157,7 +163,7 @@ impl Link {
     }
 
     async fn read_frames(&self, mut source: Source, values: &mpsc::Sender<Vec<u8>>) -> Result<Infallible> {
-        let (mut sequence, mut ended, mut ready_since) = (Sequence::default(), 0, Instant::now());
+        let (mut sequence, mut ended, mut ready_since) = (Sequence::default(), [0; 2], Instant::now());
         // The peer writes nothing until it has all its links, and may wait a time-out for one that is not this.
         let (mut patience, mut helpers) = (2 * self.link_timeout, JoinSet::new());
         let (port, mut renewed_in_vain) = (&self.switch.ports[self.port], None::<Instant>);
@@ -255,11 +261,12 @@ impl Link {
         Ok(bytes)
     }
 
-    /// Delivers or relays the content of one frame. `ended` is the last step whose end mark has come on this link.
+    /// Delivers or relays the content of one frame. `ended` has the last step whose end mark has come on this link, for the
+    /// peer's own messages and for those that it relays.
     async fn handle(
         &self,
         bytes: Vec<u8>,
-        ended: &mut u32,
+        ended: &mut [u32; 2],
         values: &mpsc::Sender<Vec<u8>>,
         helpers: &mut JoinSet<Result<()>>,
     ) -> Result<()> {
@@ -267,8 +274,9 @@ impl Link {
         match kind {
             Kind::Ping => return Ok(()),
             Kind::Value => return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved),
-            Kind::Messages | Kind::End => {}
+            Kind::Messages | Kind::End | Kind::Bundle | Kind::Relayed => {}
         }
+        let ended = &mut ended[usize::from(kind == Kind::Relayed)];
         if step <= *ended {
             return Err(self.broken("a frame after the end of its step"));
         }
@@ -278,15 +286,14 @@ impl Link {
         }
         let outcome = |helped: Result<_, JoinError>| helped.map_err(|error| Interrupted::Local(error.to_string()))?;
         std::iter::from_fn(|| helpers.try_join_next()).try_for_each(outcome)?;
-        if kind == Kind::End {
-            let (messages, sums) = body.split_last_chunk().ok_or_else(|| self.broken("a malformed end mark"))?;
-            self.deliver(step, messages).await?;
+        if kind != Kind::Messages {
+            let mark = Mark::parse(kind, body).ok_or_else(|| self.broken("a malformed end mark"))?;
+            self.deliver(step, mark.messages).await?;
             while let Some(helped) = helpers.join_next().await {
                 outcome(helped)?;
             }
             *ended = step;
-            let hop = self.switch.hop_of(self.port).ok_or_else(|| self.broken("an end mark on an unused link"))?;
-            self.switch.advance(step, Event::Ended(hop, Sums::from_bytes(sums)));
+            self.switch.take_mark(step, self.port, kind, &mark).ok_or_else(|| self.broken("a misplaced end mark"))?;
         } else if helpers.len() < self.helpers && HELPED_FRAME_BYTES.contains(&bytes.len()) {
             let (link, start) = (self.clone(), bytes.len() - body.len());
             helpers.spawn(async move {
@@ -320,7 +327,7 @@ mod tests {
     use tokio::io::AsyncWriteExt;
 
     use super::*;
-    use crate::{Grid, Routing, Setup, Team, Threads};
+    use crate::{Grid, Routing, Setup, Sums, Team, Threads};
 
     fn first_of(nodes: usize, spans_hosts: bool) -> Setup {
         Setup {

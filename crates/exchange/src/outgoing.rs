@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::Sums;
 use crate::frame::{self, Kind};
 use crate::gauges::Gauges;
 
@@ -19,6 +20,28 @@ pub(crate) struct Outgoing {
 impl Outgoing {
     pub fn new(step: u32, kind: Kind, room: usize) -> Self {
         Self { frame: frame::begin(room), step, kind, credit: None }
+    }
+
+    /// Takes over the messages of another frame.
+    pub fn append(&mut self, other: Option<Self>) {
+        if let Some(other) = other {
+            self.frame.extend_from_slice(&other.frame[frame::OVERHEAD..]);
+            other.credit.into_iter().for_each(|credit| self.add_credit(credit));
+        }
+    }
+
+    pub fn add_credit(&mut self, credit: Credit) {
+        match &mut self.credit {
+            Some(held) => held.merge(credit),
+            none => *none = Some(credit),
+        }
+    }
+
+    /// Makes an end mark of it, which has these numbers and sums after its messages.
+    pub fn ending(mut self, kind: Kind, numbers: &[u16], sums: Sums) -> Self {
+        self.frame.reserve_exact(size_of_val(numbers) + Sums::BYTES);
+        self.frame.extend(numbers.iter().flat_map(|number| number.to_le_bytes()).chain(sums.to_bytes()));
+        Self { kind, ..self }
     }
 }
 

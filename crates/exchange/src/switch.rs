@@ -3,7 +3,7 @@
 //! Each link has a *port* here. A port collects small messages in a *staged* frame until that is full, and then queues
 //! the frame for the link's writer. Every waiting byte holds a credit from the node's send budget.
 
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -14,15 +14,20 @@ use crate::frame::{self, Envelope, Kind};
 use crate::grid::{Grid, Hop};
 use crate::kept::Kept;
 use crate::outgoing::{Credit, Outgoing};
+use crate::remainders::{Mark, Remainders, Rest};
 use crate::termination::{Effect, Event, Termination};
 use crate::transit::Transit;
 use crate::writer::Writer;
-use crate::{Gauges, Interrupted, Result, Setup, Sink, Sums};
+use crate::{Gauges, Interrupted, KernelView, Result, Setup, Sink, Sums};
 
 /// Larger frames than this save nothing, and fall out of the cache on their way through TLS.
 const LARGEST_FRAME: usize = 256 << 10;
 /// A frame that outgrows this is likely to be filled, so it is given its full size at once.
 const SMALL_FRAME: usize = 4 << 10;
+/// A remainder of up to so many bytes is relayed, since that takes less time than a frame of its own.
+const LARGEST_REMAINDER: usize = 8 << 10;
+/// It is also no more than this part of a frame, so that what a relay holds is little beside the send budget.
+const REMAINDERS_PER_FRAME: usize = 8;
 
 /// The sending side of the link to one peer.
 pub(crate) struct Port {
@@ -30,7 +35,11 @@ pub(crate) struct Port {
     pub transit: Transit,
     /// There are none unless the link can be renewed.
     pub kept: Option<Arc<Kept>>,
+    /// Its view of the present connection.
+    pub kernel: Mutex<Option<Box<dyn KernelView>>>,
     staged: Mutex<Option<Outgoing>>,
+    /// The latest step in which the link has carried messages.
+    used_in: AtomicU32,
     /// The frames for the link's writer. The channel needs no bound of its own, since each frame of messages holds a
     /// credit.
     queue: mpsc::UnboundedSender<Outgoing>,
@@ -45,6 +54,7 @@ pub(crate) struct Port {
 
 impl Port {
     pub fn send(&self, outgoing: Outgoing) {
+        self.used_in.fetch_max(outgoing.step, SeqCst);
         self.unwritten.fetch_add(1, SeqCst);
         // A writer that is gone has already interrupted the team.
         let _ = self.queue.send(outgoing);
@@ -63,6 +73,7 @@ impl Port {
     fn write(&self, step: u32, message: Envelope, credit: Credit) -> Option<Credit> {
         let _turn = self.turn.lock();
         let Some(mut writer) = self.idle_writer() else { return Some(credit) };
+        self.used_in.store(step, SeqCst);
         credit.gauges.count_frame(frame::OVERHEAD + message.size());
         writer.begin(step, message, credit, self.transit.stamp());
         if !writer.is_flushed() {
@@ -90,9 +101,8 @@ impl Port {
 
 /// How the messages of a full exchange use this node's links.
 struct Paths {
-    grid: Grid,
-    /// The hop that each port serves, if it is used.
-    hops: Vec<Option<Hop>>,
+    /// The hop that each port serves.
+    hops: Vec<Hop>,
     /// The send budget for first hops, and that for second hops.
     room: [Arc<Semaphore>; 2],
     /// The most credit that one message takes, which is half of a hop's budget. Staged frames hold at most the other
@@ -102,14 +112,11 @@ struct Paths {
 }
 
 impl Paths {
-    fn new(setup: &Setup, grid: Grid, peers: &[usize]) -> Self {
-        let used = grid.peers(setup.rank);
-        let hops: Vec<_> =
-            peers.iter().map(|&peer| used.binary_search(&peer).ok().map(|_| grid.hop(setup.rank, peer))).collect();
+    fn new(setup: &Setup, peers: &[usize]) -> Self {
+        let hops = Vec::from_iter(peers.iter().map(|&peer| setup.grid.hop(setup.rank, peer)));
         let [first, second] = count_hops(&hops);
         let largest_credit = setup.send_budget.min(u32::MAX as usize) / if first > 0 && second > 0 { 4 } else { 2 };
         Self {
-            grid,
             hops,
             room: [(); 2].map(|()| Arc::new(Semaphore::new(2 * largest_credit))),
             largest_credit,
@@ -119,8 +126,14 @@ impl Paths {
 }
 
 /// The numbers of ports for first and for second hops.
-fn count_hops(hops: &[Option<Hop>]) -> [usize; 2] {
-    [Hop::First, Hop::Second].map(|hop| hops.iter().filter(|&&served| served == Some(hop)).count())
+fn count_hops(hops: &[Hop]) -> [usize; 2] {
+    [Hop::First, Hop::Second].map(|hop| hops.iter().filter(|&&served| served == hop).count())
+}
+
+/// How the present exchange ends.
+enum Ending {
+    OnEveryLink(Termination),
+    ByRelays(Remainders),
 }
 
 pub(crate) struct Switch {
@@ -136,11 +149,9 @@ pub(crate) struct Switch {
     /// When the first step ended, which shows that all nodes have all their links.
     pub met: OnceLock<Instant>,
     pub interrupted: watch::Sender<Option<Interrupted>>,
-    /// The paths of most exchanges, and then those of small ones if they differ.
-    paths: Vec<Paths>,
-    /// The position there of the paths of the latest exchange step that the program has entered.
-    present_paths: AtomicUsize,
-    termination: Mutex<Termination>,
+    paths: Paths,
+    /// The lock is held while end marks are queued. Otherwise a step could finish before another thread had queued them.
+    ending: Mutex<Ending>,
     sink: RwLock<Option<Arc<dyn Sink>>>,
 }
 
@@ -160,7 +171,9 @@ impl Switch {
                     peer,
                     transit: Transit::default(),
                     kept,
+                    kernel: Mutex::default(),
                     staged: Mutex::default(),
+                    used_in: AtomicU32::new(0),
                     queue,
                     unwritten: AtomicUsize::new(0),
                     writer,
@@ -179,13 +192,8 @@ impl Switch {
             finished: watch::Sender::new(0),
             met: OnceLock::new(),
             interrupted: watch::Sender::new(None),
-            paths: [setup.grid]
-                .into_iter()
-                .chain(setup.grid.for_small_exchanges())
-                .map(|grid| Paths::new(setup, grid, peers))
-                .collect(),
-            present_paths: AtomicUsize::new(0),
-            termination: Mutex::default(),
+            paths: Paths::new(setup, peers),
+            ending: Mutex::new(Ending::OnEveryLink(Termination::default())),
             sink: RwLock::default(),
         };
         (switch, drains)
@@ -195,30 +203,12 @@ impl Switch {
         self.ports.binary_search_by_key(&peer, |port| port.peer).expect("the grid links this peer")
     }
 
-    fn paths(&self) -> &Paths {
-        &self.paths[self.present_paths.load(SeqCst)]
-    }
-
-    /// The hop that a port serves in the present exchange, if it is used.
-    pub fn hop_of(&self, port: usize) -> Option<Hop> {
-        self.paths().hops[port]
-    }
-
-    /// Chooses the paths of the next exchange. Each kind has the whole budget, so a change waits until the frames of
-    /// the earlier steps have been written. Their receivers have entered those steps, and will take them.
-    pub async fn choose_paths(&self, is_small: bool) {
-        let (before, chosen) = (self.paths(), if is_small { self.paths.len() - 1 } else { 0 });
-        if self.present_paths.load(SeqCst) != chosen {
-            for room in &before.room {
-                drop(room.acquire_many(2 * before.largest_credit as u32).await);
-            }
-            self.present_paths.store(chosen, SeqCst);
-        }
-    }
-
     pub fn open(&self, step: u32, sink: Arc<dyn Sink>) {
-        let [first_hops, second_hops] = count_hops(&self.paths().hops);
-        *self.termination.lock() = Termination::new(first_hops, second_hops);
+        let [first_hops, second_hops] = count_hops(&self.paths.hops);
+        *self.ending.lock() = match self.grid.for_remainders() {
+            Some(grid) => Ending::ByRelays(Remainders::new(grid, self.rank, step)),
+            None => Ending::OnEveryLink(Termination::new(first_hops, second_hops)),
+        };
         *self.sink.write() = Some(sink);
         self.opened.send_replace(step);
     }
@@ -238,9 +228,15 @@ impl Switch {
                 message.bytes,
             )?);
         }
-        let paths = self.paths();
-        let port = self.port_of(paths.grid.next(self.rank, message.to));
-        let room = paths.room[paths.hops[port].expect("the grid uses this link") as usize].clone();
+        if message.from != self.rank
+            && !self.grid.is_relayed()
+            && let Ending::ByRelays(remainders) = &mut *self.ending.lock()
+        {
+            remainders.hold(message);
+            return Ok(());
+        }
+        let (paths, port) = (&self.paths, self.port_of(self.grid.next(self.rank, message.to)));
+        let room = paths.room[paths.hops[port] as usize].clone();
         let (port, bytes) = (&self.ports[port], message.size().min(paths.largest_credit));
         let permit = room.acquire_many_owned(bytes as u32).await.expect("the budget is never closed");
         let credit = Credit::new(permit, &self.gauges);
@@ -253,7 +249,7 @@ impl Switch {
     }
 
     fn stage(&self, port: &Port, step: u32, message: Envelope, credit: Credit) {
-        let frame_size = self.paths().frame_size;
+        let frame_size = self.paths.frame_size;
         let lacks_room = |outgoing: &mut Outgoing| outgoing.frame.len() + message.size() > frame_size;
         let mut staged = port.staged.lock();
         if let Some(full) = staged.take_if(lacks_room) {
@@ -266,44 +262,70 @@ impl Switch {
             outgoing.frame.reserve_exact(frame_size.saturating_sub(outgoing.frame.len()));
         }
         message.write(&mut outgoing.frame);
-        match &mut outgoing.credit {
-            Some(held) => held.merge(credit),
-            none => *none = Some(credit),
-        }
+        outgoing.add_credit(credit);
         // If another message of this size would not fit, the frame need not wait for it.
         if let Some(full) = staged.take_if(|outgoing| lacks_room(outgoing) || message.tag >= frame::LEAST_URGENT_TAG) {
             port.send(full);
         }
     }
 
-    /// Queues every staged frame, however little it holds.
-    pub fn flush(&self) {
+    /// Queues every staged frame, however little it holds. The receivers may be waiting for what follows too, so none of that is
+    /// left to a relay.
+    pub fn flush(&self, step: u32) {
         for port in &self.ports {
+            port.used_in.store(step, SeqCst);
             let mut staged = port.staged.lock();
             staged.take().into_iter().for_each(|frame| port.send(frame));
         }
     }
 
-    /// Whether no message of the present exchange is relayed.
-    pub fn is_direct(&self) -> bool {
-        !self.paths().grid.is_relayed()
+    /// Is told that this node has sent its last message, and gives these numbers.
+    pub fn post(&self, step: u32, sums: Sums) {
+        match &mut *self.ending.lock() {
+            Ending::OnEveryLink(termination) => self.advance(step, termination.on(Event::Posted(sums))),
+            Ending::ByRelays(remainders) => {
+                let most = frame::OVERHEAD + LARGEST_REMAINDER.min(self.paths.frame_size / REMAINDERS_PER_FRAME);
+                let rest = |port: &Port| {
+                    let staged = port.staged.lock().take();
+                    let is_small = port.used_in.load(SeqCst) != step && staged.iter().all(|it| it.frame.len() <= most);
+                    Rest { peer: port.peer, staged, is_small }
+                };
+                let frames = remainders.post(sums, self.ports.iter().map(rest));
+                self.relay(step, frames, remainders.is_over());
+            }
+        }
     }
 
-    pub fn advance(&self, step: u32, event: Event) {
-        // The lock is held while the effects are carried out. Otherwise a step could finish before another thread had
-        // queued its end marks.
-        let (mut termination, paths) = (self.termination.lock(), self.paths());
-        for effect in termination.on(event) {
+    /// Takes the end mark that has come at a port, once its messages have been routed. Gives nothing if it cannot be right.
+    pub fn take_mark(&self, step: u32, port: usize, kind: Kind, mark: &Mark) -> Option<()> {
+        match &mut *self.ending.lock() {
+            Ending::OnEveryLink(termination) => (kind == Kind::End)
+                .then(|| self.advance(step, termination.on(Event::Ended(self.paths.hops[port], mark.sums)))),
+            Ending::ByRelays(remainders) => {
+                let frames = remainders.take(self.ports[port].peer, kind, mark)?;
+                self.relay(step, frames, remainders.is_over());
+                Some(())
+            }
+        }
+    }
+
+    fn relay(&self, step: u32, frames: Vec<(usize, Outgoing)>, is_over: bool) {
+        frames.into_iter().for_each(|(peer, frame)| self.ports[self.port_of(peer)].send(frame));
+        if is_over {
+            self.finished.send_replace(step);
+        }
+    }
+
+    fn advance(&self, step: u32, effects: Vec<Effect>) {
+        for effect in effects {
             match effect {
                 Effect::End(hop, sums) => {
-                    for (port, _) in self.ports.iter().zip(&paths.hops).filter(|&(_, &served)| served == Some(hop)) {
+                    for (port, _) in self.ports.iter().zip(&self.paths.hops).filter(|&(_, &served)| served == hop) {
                         // Beside a short last row, some links carry messages in one direction only.
                         let sums =
-                            if paths.grid.next(self.rank, port.peer) == port.peer { sums } else { Sums::default() };
-                        let mut last = port.staged.lock().take().unwrap_or_else(|| Outgoing::new(step, Kind::End, 0));
-                        last.frame.reserve_exact(Sums::BYTES);
-                        last.frame.extend_from_slice(&sums.to_bytes());
-                        port.send(Outgoing { kind: Kind::End, ..last });
+                            if self.grid.next(self.rank, port.peer) == port.peer { sums } else { Sums::default() };
+                        let last = port.staged.lock().take().unwrap_or_else(|| Outgoing::new(step, Kind::End, 0));
+                        port.send(last.ending(Kind::End, &[], sums));
                     }
                 }
                 Effect::Finish => drop(self.finished.send_replace(step)),
@@ -313,7 +335,10 @@ impl Switch {
 
     /// The sums of the whole team in the exchange step that has just ended.
     pub fn team_sums(&self) -> Sums {
-        self.termination.lock().team_sums()
+        match &*self.ending.lock() {
+            Ending::OnEveryLink(termination) => termination.team_sums(),
+            Ending::ByRelays(remainders) => remainders.sums,
+        }
     }
 
     /// Stops the team. The first cause is the one that is kept.

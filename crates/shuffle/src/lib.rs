@@ -89,7 +89,7 @@ impl BucketLayout {
     /// Like [`Self::with_volume`], for a number of words that may be far too low. A light exchange holds all of its
     /// records in memory, so it is not chosen on such a guess.
     pub fn with_guessed_volume(self, team: &Team, words: u64) -> Self {
-        Self { volume: self.with_volume(team, words).volume.max(self.volume.min(Volume::Small)), ..self }
+        Self { volume: self.with_volume(team, words).volume.max(self.volume), ..self }
     }
 
     /// The id of one of the buckets of the node with this rank.

@@ -84,6 +84,11 @@ impl TcpState {
         None
     }
 
+    /// Whether no packet is on its way.
+    pub fn is_all_acknowledged(&self) -> bool {
+        self.unacknowledged_packets == 0
+    }
+
     /// Whether the same packet has been lost several times, over more than half a second.
     pub fn is_stalled(&self) -> bool {
         self.timeouts.max(self.probes) >= 2 && (self.timeout >= STALLED_FROM || self.probes >= 4)

@@ -39,6 +39,8 @@ pub struct Request {
 pub trait KernelView: Send + Sync {
     /// Whether it has for some time been sending the same packet in vain.
     fn is_stalled(&self) -> bool;
+    /// Whether the other kernel has all that was written.
+    fn is_all_acknowledged(&self) -> bool;
     /// Its figures, for the record.
     fn describe(&self) -> Option<String>;
 }

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::{Dialler, Generation, KernelView, Request, Wire};
+use super::{Dialler, Generation, Request, Wire};
 use crate::frame::{self, Frame, Kind, Stamp};
 use crate::link::{Halves, PINGS_PER_TIMEOUT, ReadHalf, WriteHalf};
 use crate::switch::{Port, Switch};
@@ -30,7 +30,6 @@ pub(crate) enum Event {
 #[derive(Default)]
 struct Watched {
     generation: Generation,
-    kernel: Option<Box<dyn KernelView>>,
     /// Why the connection is of no more use.
     broken: Option<String>,
     seemed_stalled: bool,
@@ -61,14 +60,9 @@ pub(crate) struct Watchman {
 }
 
 impl Watchman {
-    /// For each port it takes the kernel's view of the first connection, and the way to the link's two tasks.
-    pub fn new(
-        switch: Arc<Switch>,
-        dialler: Arc<dyn Dialler>,
-        link_timeout: Duration,
-        links: impl Iterator<Item = (Option<Box<dyn KernelView>>, Halves)>,
-    ) -> Self {
-        let links = links.map(|(kernel, halves)| (Watched { kernel, ..Watched::default() }, halves)).collect();
+    /// For each port it takes the way to the link's two tasks.
+    pub fn new(switch: Arc<Switch>, dialler: Arc<dyn Dialler>, link_timeout: Duration, links: Vec<Halves>) -> Self {
+        let links = links.into_iter().map(|halves| (Watched::default(), halves)).collect();
         Self { switch, dialler, link_timeout, links, attempts: JoinSet::new() }
     }
 
@@ -144,7 +138,12 @@ impl Watchman {
         if silence > self.link_timeout / PINGS_PER_TIMEOUT + 2 * ROUND {
             Some(format!("it was silent for {silence:.1?}"))
         } else {
-            self.links[port].0.kernel.as_ref()?.is_stalled().then(|| "its packets were not acknowledged".to_owned())
+            self.switch.ports[port]
+                .kernel
+                .lock()
+                .as_ref()?
+                .is_stalled()
+                .then(|| "its packets were not acknowledged".to_owned())
         }
     }
 
@@ -201,8 +200,9 @@ impl Watchman {
 
     fn move_to(&mut self, port: usize, generation: Generation, Wire { stream, kernel }: Wire, why: &str) {
         self.note(port, "was replaced", why);
+        *self.switch.ports[port].kernel.lock() = kernel;
         let (link, halves) = &mut self.links[port];
-        *link = Watched { generation, kernel, attempts: link.attempts, ..Watched::default() };
+        *link = Watched { generation, attempts: link.attempts, ..Watched::default() };
         let (reader, writer) = tokio::io::split(stream);
         // A task that has ended has interrupted the team.
         let _ = halves.readers.send(ReadHalf { generation, stream: reader });
@@ -210,7 +210,7 @@ impl Watchman {
     }
 
     fn note(&self, port: usize, fate: &str, why: &str) {
-        let view = self.links[port].0.kernel.as_ref().and_then(|kernel| kernel.describe());
+        let view = self.switch.ports[port].kernel.lock().as_ref().and_then(|kernel| kernel.describe());
         let view = view.map(|view| format!(" ({view})")).unwrap_or_default();
         self.dialler.note(self.switch.ports[port].peer, format!("{fate}: {why}{view}"));
     }

@@ -9,7 +9,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{Team, decode};
 use crate::frame::Envelope;
 use crate::light::LightRouter;
-use crate::termination::Event;
 use crate::{Interrupted, Message, Result, Sink, Sums};
 
 /// How much an exchange carries, which decides the way that its messages take. See [`Team::volume`].
@@ -17,8 +16,6 @@ use crate::{Interrupted, Message, Result, Sink, Sums};
 pub enum Volume {
     /// They pass through a few nodes, which hold them all in memory. That costs hardly more frames than a reduction.
     Light,
-    /// In a large team they take two hops over a few links, which saves end marks.
-    Small,
     /// They take the team's usual way.
     Full,
 }
@@ -55,15 +52,15 @@ impl Post<'_> {
     /// Sends off the small messages that are waiting to fill a frame. Returns whether that makes sure that they arrive
     /// before the step ends, which is the same on every node. It does not if a relay may keep them waiting in turn.
     pub fn flush(&self) -> bool {
-        self.team.switch.flush();
-        self.team.switch.is_direct()
+        self.team.switch.flush(self.step);
+        !self.team.switch.grid.is_relayed()
     }
 
     /// Says that this node has sent its last message. That goes without saying when it stops producing, but a node
     /// that calls this can go on with other work, and holds up nobody.
     pub fn end(&self) {
         if !self.has_ended.swap(true, Relaxed) && self.light.is_none() {
-            self.team.switch.advance(self.step, Event::Posted(*self.sums.lock()));
+            self.team.switch.post(self.step, *self.sums.lock());
         }
     }
 
@@ -101,7 +98,7 @@ impl Team {
         let post = self.open_exchange(volume, &sink)?;
         let result = produce(&post).and_then(|produced| Ok((produced, self.finish_exchange(post, &*sink)?)));
         self.switch.close();
-        self.end_step(["light", "small", "full"][volume as usize]);
+        self.end_step(["light", "full"][volume as usize]);
         result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
     }
 
@@ -110,7 +107,6 @@ impl Team {
         if volume == Volume::Light {
             light = Some(LightRouter::new(self.switch.grid.in_step(step), self.rank()).into());
         } else {
-            self.poll_or_wait(self.switch.choose_paths(volume == Volume::Small))?;
             self.switch.open(step, sink.clone());
         }
         Ok(Post { team: self, step, sums: Mutex::default(), light, has_ended: AtomicBool::new(false) })
@@ -145,11 +141,7 @@ impl Team {
 
     /// The volume with which an exchange of so many bytes, from all nodes together, is fastest.
     pub fn volume(&self, bytes: u64) -> Volume {
-        match (self.is_light(bytes), bytes <= self.switch.grid.small_bytes()) {
-            (true, _) => Volume::Light,
-            (false, true) => Volume::Small,
-            (false, false) => Volume::Full,
-        }
+        if self.is_light(bytes) { Volume::Light } else { Volume::Full }
     }
 
     /// Whether an exchange of so many bytes, from all nodes together, is faster by [`Team::exchange_light`].
@@ -189,9 +181,7 @@ impl Team {
         let own_bytes: usize = messages.iter().map(|(_, bytes)| bytes.len()).sum();
         let team_bytes = self.all_reduce(own_bytes as u64, |a, b| a + b)?;
         let is_light = self.is_light_for_one(team_bytes);
-        Ok(self
-            .exchange_all(if is_light { Volume::Light } else { self.volume(team_bytes).max(Volume::Small) }, messages)?
-            .0)
+        Ok(self.exchange_all(if is_light { Volume::Light } else { Volume::Full }, messages)?.0)
     }
 
     /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.

@@ -90,6 +90,7 @@ impl Team {
             kernels.push(kernel);
         }
         let (switch, queues) = Switch::new(&setup, &peers, &writers);
+        switch.ports.iter().zip(kernels).for_each(|(port, kernel)| *port.kernel.lock() = kernel);
         let switch = Arc::new(switch);
         // Nodes that relay share their hosts with many others, and there the frames cost more than the losses.
         let pings_tails = setup.spans_hosts && !setup.grid.is_relayed();
@@ -109,8 +110,7 @@ impl Team {
             all_halves.push(Halves { readers, writers });
         }
         let allowance = setup.dialler.map(|dialler| {
-            let links = kernels.into_iter().zip(all_halves);
-            tasks.spawn(Watchman::new(switch.clone(), dialler, link_timeout, links).run(events));
+            tasks.spawn(Watchman::new(switch.clone(), dialler, link_timeout, all_halves).run(events));
             allowance
         });
         Self {

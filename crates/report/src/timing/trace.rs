@@ -19,7 +19,7 @@ pub struct StepName {
     pub step: u32,
     /// The phases that began since the step before, with commas between them, or else the one that went on.
     pub phase: String,
-    /// `reduce`, `gather` or `scan`, or for an exchange `light`, `small` or `full`.
+    /// `reduce`, `gather` or `scan`, or for an exchange `light` or `full`.
     pub kind: String,
     /// The crate, file and line that asked for it.
     pub place: String,
