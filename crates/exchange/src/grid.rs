@@ -39,6 +39,9 @@ const LEAST_GATHERED_BYTES: usize = 1 << 20;
 /// A team of more nodes than this relays its remainders. It then sends under a third as many end marks.
 const ALWAYS_DIRECT_NODES_MAX: usize = 48;
 
+/// Each node of a large team has so many [watchers](Grid::watchers).
+const WATCHERS: usize = 4;
+
 impl Routing {
     /// Settles [`Routing::Auto`] for a job of so many nodes, of which at most `nodes_per_host` share a host. Without
     /// this, all nodes are taken to share one.
@@ -112,6 +115,13 @@ impl Grid {
     pub fn peers(&self, rank: usize) -> Vec<usize> {
         let sends_to = |from, to| self.next(from, to) == to || self.next(from, to % self.columns) == to;
         (0..self.size).filter(|&peer| peer != rank && (sends_to(rank, peer) || sends_to(peer, rank))).collect()
+    }
+
+    /// The few peers that a node of a large team pings often. Pinging all links as often would cost too much, so these are the first
+    /// to miss it. They are far apart, so that they seldom share a host or a rack.
+    pub fn watchers(&self, rank: usize) -> impl Iterator<Item = usize> + use<> {
+        let (size, count) = (self.size, if self.for_remainders().is_some() { WATCHERS } else { 0 });
+        (1..=count).map(move |part| (rank + part * size / (WATCHERS + 1)) % size)
     }
 
     /// The node to which `from` hands a message for `to`.

@@ -26,6 +26,8 @@ use crate::{Connection, Interrupted, Result};
 
 /// An idle link is pinged this many times within the time after which its reader would give it up.
 pub(crate) const PINGS_PER_TIMEOUT: u32 = 4;
+/// The same for the link to a [watcher](crate::Grid::watchers).
+const WATCHED_PINGS_PER_TIMEOUT: u32 = 24;
 /// A silent link that cannot be renewed gets this many time-outs, as long as its peer answers over other connections.
 const TIMEOUTS_WHILE_ALIVE: u32 = 4;
 /// On a network, the last frame of a step is followed by a ping after this long, unless another frame has followed it or
@@ -117,10 +119,11 @@ impl Link {
             // The peer waits for the first bytes.
             port.ping();
         }
+        let is_watched = self.switch.grid.watchers(self.switch.rank).any(|watcher| watcher == port.peer);
+        let interval = self.link_timeout / if is_watched { WATCHED_PINGS_PER_TIMEOUT } else { PINGS_PER_TIMEOUT };
         let mut ends_step = false;
         loop {
-            let idle =
-                if self.pings_tails && ends_step { TAIL_PING_DELAY } else { self.link_timeout / PINGS_PER_TIMEOUT };
+            let idle = if self.pings_tails && ends_step { TAIL_PING_DELAY } else { interval };
             if taken.is_none() {
                 let Ok(outgoing) = timeout(idle, queue.recv()).await else {
                     let has_arrived =

@@ -17,7 +17,7 @@ use crate::config::Config;
 use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{LATELY, Phase, Report, State};
-use crate::protocol::view::epoch_counter;
+use crate::protocol::view::{LEAST_LINK_TIMEOUT, epoch_counter, least_link_timeout};
 use crate::store::Store;
 use crate::store::replicator::Traffic;
 
@@ -115,8 +115,18 @@ impl Progress {
 
     /// Adds to the report how the node has spent its time, and which peers it has not heard for longer than `limit`.
     pub fn report_with_effort(&self, limit: Duration) -> Report {
-        let unheard = self.inflows().into_iter().filter(|(_, inflow)| inflow.silence > limit).map(|(node, _)| node);
-        Report { unheard: unheard.collect(), effort: self.effort.lock().effort, ..self.report() }
+        let unheard = self.unheard(limit);
+        Report { unheard, effort: self.effort.lock().effort, ..self.report() }
+    }
+
+    /// The `limit` grows with the team. A peer that this node watches gets only as long as it would in the smallest.
+    fn unheard(&self, limit: Duration) -> Vec<usize> {
+        let (team, members) = &*self.team.lock();
+        let Some(team) = team.upgrade() else { return Vec::new() };
+        let for_watched = limit.mul_f64(LEAST_LINK_TIMEOUT.div_duration_f64(least_link_timeout(members.len())));
+        let is_unheard =
+            |(rank, it): &(usize, Inflow)| it.silence > limit || it.silence > for_watched && team.watches(*rank);
+        team.inflows().filter(is_unheard).map(|(rank, _)| members[rank]).collect()
     }
 
     pub async fn keep_measuring(self: Arc<Self>, scheduler: Arc<dyn Scheduler>) {

@@ -215,6 +215,11 @@ impl Team {
         !self.switch.grid.is_relayed()
     }
 
+    /// Whether this node is one of the [watchers](crate::Grid::watchers) of another.
+    pub fn watches(&self, rank: usize) -> bool {
+        self.switch.grid.watchers(rank).any(|watcher| watcher == self.rank())
+    }
+
     /// Where this team's traffic is counted.
     pub fn gauges(&self) -> &Gauges {
         &self.switch.gauges

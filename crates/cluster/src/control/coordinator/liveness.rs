@@ -2,11 +2,13 @@
 //!
 //! The time-out is three times the longest gap lately seen between the heartbeats of a node that turned out to be
 //! alive, so it stretches on an overloaded machine. When many nodes fall silent at once, the likelier cause is the network or a shared machine, so they get
-//! longer. So does a member that the others still hear over their links. One that they miss too is given up sooner.
+//! longer. So does a member that the others still hear over their links. One that they miss too is given up sooner, and in a
+//! large calm team about as soon as in a small one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::view::least_link_timeout;
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -19,6 +21,8 @@ pub(super) struct Liveness {
     /// When each node was last heard after a silence of over [`Liveness::check_limit`], and the time before that.
     returned: BTreeMap<usize, [Duration; 2]>,
     least_timeout: Duration,
+    /// The same for a member that the others miss.
+    least_timeout_if_missed: Duration,
     worst_gap: Duration,
     ticked: Duration,
 }
@@ -31,6 +35,7 @@ impl Liveness {
             heard: BTreeMap::new(),
             returned: BTreeMap::new(),
             least_timeout,
+            least_timeout_if_missed: LEAST_TIMEOUT + heartbeat_interval(nodes) - heartbeat_interval(1),
             worst_gap: Duration::ZERO,
             ticked: now,
         }
@@ -38,6 +43,10 @@ impl Liveness {
 
     pub fn timeout(&self) -> Duration {
         (3 * self.worst_gap).min(MOST_TIMEOUT).max(self.least_timeout)
+    }
+
+    fn timeout_if_missed(&self) -> Duration {
+        (2 * self.worst_gap).max(self.least_timeout_if_missed).min(self.least_timeout)
     }
 
     /// The time for the check of a link. It grows with the gaps between heartbeats, so that an overloaded machine does not fail it.
@@ -52,7 +61,7 @@ impl Liveness {
 
     /// Like [`Liveness::expect`], for the former leader, whose silence is what caused the election.
     pub fn expect_soon(&mut self, node: usize, now: Duration) {
-        self.expect(node, now.saturating_sub(self.least_timeout * 2 / 5));
+        self.expect(node, now.saturating_sub(self.timeout_if_missed() * 2 / 5));
     }
 
     pub fn hear(&mut self, node: usize, now: Duration) {
@@ -103,7 +112,9 @@ impl Liveness {
 
     /// The nodes that have fallen silent, if they are many.
     pub fn silent_together(&self, now: Duration) -> Vec<usize> {
-        let silent = Vec::from_iter(self.silences(now, self.timeout() / 2).map(|(node, _)| node));
+        // They must be seen to be many before the first is given up.
+        let least = (self.timeout() / 2).mul_f64(self.timeout_if_missed().div_duration_f64(self.least_timeout));
+        let silent = Vec::from_iter(self.silences(now, least).map(|(node, _)| node));
         if silent.len() > (self.heard.len() / 4).max(1) { silent } else { Vec::new() }
     }
 
@@ -113,11 +124,11 @@ impl Liveness {
         let (timeout, are_many) = (self.timeout(), !self.silent_together(now).is_empty());
         let limit = |node| match is_missed(node) {
             None if !are_many => timeout,
-            Some(true) if !are_many => self.least_timeout,
+            Some(true) if !are_many => self.timeout_if_missed(),
             // Its heartbeats may be lost in a crowded network, or on the leader's own link, while it does its part.
             _ => timeout * TIMEOUTS_IN_DOUBT,
         };
-        let moment = self.least_timeout / 2;
+        let moment = self.timeout_if_missed() / 2;
         let (due, others): (Vec<_>, Vec<_>) = self.silences(now, moment).partition(|&(node, it)| it > limit(node));
         // Nodes that were cut off together are due a moment apart. The first waits for the rest, so that all cost one epoch.
         let waits = !others.is_empty() && due.iter().all(|&(node, silence)| silence < limit(node) + moment);
@@ -165,6 +176,20 @@ mod tests {
         for (now, other_heard, expected) in [(5, 5, None), (7, 7, Some(0)), (7, 4, None)] {
             liveness.expect(1, at(other_heard));
             assert_eq!(liveness.alone_keeps_falling_silent(at(1), at(now)), expected);
+        }
+    }
+
+    #[test]
+    fn a_large_team_gives_a_missed_node_up_soon_unless_sound_ones_have_lately_paused_for_half_as_long() {
+        for (pause, expected) in [(1, 11), (8, 17), (16, 18)] {
+            let mut liveness = Liveness::new(Duration::ZERO, 240);
+            liveness.hear(1, Duration::ZERO);
+            (0..240).for_each(|node| liveness.hear(node, pause * HEARTBEAT));
+            let given_up = (1..).find(|beats| {
+                (1..240).for_each(|node| liveness.hear(node, (pause + beats) * HEARTBEAT));
+                !liveness.silent((pause + beats) * HEARTBEAT, |_| Some(true)).is_empty()
+            });
+            assert_eq!(given_up, Some(expected));
         }
     }
 

@@ -490,7 +490,17 @@ impl Roster {
         let misses = |it: &Report| it.unheard.contains(&node) || is_deposed && crawls(&it.effort);
         let witnesses = self.reports().filter(|(_, report)| misses(report)).count();
         let others = self.members.len().saturating_sub(self.lost.len() + 1);
-        self.stays(node).then_some(self.members.iter().any(has_lost_link) || witnesses >= others.isqrt().max(2))
+        let are_enough = witnesses >= others.isqrt().max(2) || witnesses > 0 && self.is_missed_by_watchers(node);
+        self.stays(node).then_some(self.members.iter().any(has_lost_link) || are_enough)
+    }
+
+    /// Whether a member has watchers, and all of them say that they do not hear it.
+    fn is_missed_by_watchers(&self, node: usize) -> bool {
+        let members = Vec::from_iter(self.members.iter().copied());
+        let Ok(rank) = members.binary_search(&node) else { return false };
+        let mut watchers = self.config.spec.grid(members.len()).watchers(rank).peekable();
+        watchers.peek().is_some()
+            && watchers.all(|it| self.report_of(members[it]).is_some_and(|it| it.unheard.contains(&node)))
     }
 
     /// Whether this process has introduced itself, and has not been given up since.

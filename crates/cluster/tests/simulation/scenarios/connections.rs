@@ -1,6 +1,9 @@
-//! Single connections stall or break between hosts that are sound. That must cost no epoch, and little time.
+//! Single connections stall or break between hosts that are sound. That must cost no epoch, and little time. Nor may it take
+//! long to tell a host that is lost from those.
 
 use std::time::Duration;
+
+use thresh_exchange::Routing;
 
 use crate::entropy::{millis, one_in, pick};
 use crate::lanes;
@@ -76,4 +79,28 @@ pub fn a_stalled_connection_to_a_partner_keeps_a_client_waiting_for_under_three_
     job.end_load();
     assert_ends_in_its_epoch(&mut job, epoch);
     job
+}
+
+/// The links of so many hosts may be silent for over six seconds, and their heartbeats alone count only after half of that.
+pub fn a_large_team_waits_out_a_pause_and_goes_on_within_three_seconds_of_a_loss() -> Script {
+    let mut workload = Workload::streamed(&Vec::from_iter(0..120));
+    workload.spec.routing = Routing::Direct;
+    let mut job = Script::of(workload).with_fixed_latency(Duration::from_millis(5));
+    job.start_all();
+    job.await_whole_team();
+    let (epoch, others) = (job.status().epoch, job.others(&[job.status().leader]));
+    let victim = pick(&others);
+    job.cut_power([victim]);
+    let took = job.wait_until("a new team is at work", |job| {
+        others.iter().all(|&node| node == victim || job.epoch_at_work(node) > Some(epoch))
+    });
+    assert!(took < seconds(3), "it took {took:?}");
+    job.await_whole_team();
+    let paused = pick(&job.members());
+    job.pause(paused, true);
+    job.wait(seconds(2));
+    job.pause(paused, false);
+    job.wait(seconds(2));
+    assert_eq!(job.status().faults.len(), 1, "{:?}", job.status().faults);
+    job.abandon()
 }
