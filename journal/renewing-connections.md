@@ -35,6 +35,7 @@ a receiver that is merely slow does not cause. One task reads that for all links
 - **A link that stalled before its first frame was never renewed,** since a peer is silent until it has all its links. That excuse now ends with the team's first step.
 - **A request for tasks was refused if it came twice,** which ended the epoch whenever the answer was lost. The owner now remembers its last answer to each partner.
 - **A `Sync` that is sent again could reach a later process of the node,** which has lost what the first was sent. It now names its epoch.
+- **A new connection that stalled in its greeting** kept the link from trying again until its time was up. Another is now dialled after a quarter of that.
 - **A path that loses only large packets** lets new connections be made for ever. A link fails if two in a row bring no new frame.
 - When a team is replaced, all links break at once. Dialling them all would double the handshakes of a new epoch, so one is tried first.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::{Dialler, Generation, Request, Wire};
 use crate::frame::{self, Frame, Kind, Stamp};
@@ -35,8 +35,10 @@ struct Watched {
     seemed_stalled: bool,
     /// Whether the present stall has been recorded as one that must be waited out.
     is_awaited: bool,
-    /// The new connections that are being agreed on.
-    attempts: usize,
+    /// How many dials of the peer are being answered.
+    answers: usize,
+    /// When the latest attempt at a new connection began, until one ends.
+    attempted: Option<Instant>,
 }
 
 /// How an attempt at a new connection has ended.
@@ -123,7 +125,8 @@ impl Watchman {
         let link = &mut self.links[port].0;
         let is_due = std::mem::replace(&mut link.seemed_stalled, is_stalled) && is_stalled || link.broken.is_some();
         link.is_awaited &= is_stalled;
-        if is_due && link.attempts == 0 {
+        // A new connection can stall as well.
+        if is_due && link.attempted.is_none_or(|began| began.elapsed() > self.link_timeout / PINGS_PER_TIMEOUT) {
             link.seemed_stalled = false;
             self.dial(port);
         }
@@ -160,7 +163,9 @@ impl Watchman {
         generation: Generation,
         attempt: impl Future<Output = io::Result<Outcome>> + Send + 'static,
     ) {
-        self.links[port].0.attempts += 1;
+        let link = &mut self.links[port].0;
+        (link.answers, link.attempted) =
+            (link.answers + usize::from(generation.1 != self.switch.rank), Some(Instant::now()));
         let attempt = timeout(self.link_timeout, attempt);
         self.attempts.spawn(async move {
             (port, generation, attempt.await.unwrap_or_else(|late| Err(late.into())).unwrap_or_else(Outcome::Failed))
@@ -168,13 +173,14 @@ impl Watchman {
     }
 
     fn conclude(&mut self, port: usize, generation: Generation, outcome: Outcome) -> Result<()> {
-        self.links[port].0.attempts -= 1;
+        let (link, is_own) = (&mut self.links[port].0, generation.1 == self.switch.rank);
+        (link.answers, link.attempted) = (link.answers - usize::from(!is_own), None);
         let (link, peer) = (&self.links[port].0, self.switch.ports[port].peer);
         if generation <= link.generation {
             return Ok(());
         }
         let trouble = link.broken.clone().or_else(|| self.stall(port));
-        let is_hopeless = link.broken.is_some() && link.attempts == 0 && generation.1 == self.switch.rank;
+        let is_hopeless = link.broken.is_some() && is_own && link.answers == 0;
         let lost = |why: &dyn std::fmt::Display| {
             let cause =
                 format!("{}, and no new connection could be made: {why}", trouble.as_deref().unwrap_or_default());
@@ -202,7 +208,7 @@ impl Watchman {
         self.note(port, "was replaced", why);
         *self.switch.ports[port].kernel.lock() = kernel;
         let (link, halves) = &mut self.links[port];
-        *link = Watched { generation, attempts: link.attempts, ..Watched::default() };
+        *link = Watched { generation, answers: link.answers, ..Watched::default() };
         let (reader, writer) = tokio::io::split(stream);
         // A task that has ended has interrupted the team.
         let _ = halves.readers.send(ReadHalf { generation, stream: reader });
