@@ -23,7 +23,7 @@ That way takes a quarter of the link's time-out and a second, so 3.2 s on 240 ho
 | Keep the ciphertext that the kernel has not had acknowledged | It is the least to keep, but lies below what the simulator replaces. Not built |
 | **Keep frames in a 24th of the pool, and forget the oldest** | Acknowledgements ride in each header, and nothing ever waits for them. The frames that matter are the newest, since the older ones are in the peer's kernel. If too little was kept, a stall is waited out for up to four time-outs while the peer answers, and a reset ends the epoch |
 
-A large message that a thread writes directly is now copied once. Nodes that all share one host keep nothing.
+A large message that a thread writes directly is now copied once. Nodes that all share one host keep nothing. [With 32 hosts](cheap-small-steps.md#what-was-built) no cost in time shows, and the largest node takes 148 MiB for 136.
 
 ## Noticing
 
