@@ -15,6 +15,7 @@ use thresh_rules::warning::Code;
 
 use crate::context::Context;
 use crate::contigs::Statistics;
+use crate::count::revise_shares;
 use crate::drafts::{Draft, Spelt};
 use crate::progress::Phase;
 
@@ -43,6 +44,7 @@ pub(crate) fn join(
         return Ok(draft);
     }
     let (Spelt { contigs, alternates, .. }, rules) = (draft.sequences, &rules()?);
+    revise_shares(context)?;
     context.enter(rules.k, SPAN);
     let collect =
         |collector: &mut Collector, _, batch: &Batch| batch.packed_reads().try_for_each(|it| collector.add(team, it));

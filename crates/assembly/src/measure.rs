@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Later, Result, Team};
 use thresh_graph::{Contig, Contigs, PAGE_BASES, UnitigGraph};
 use thresh_report::{COMPLETENESS_K, ContigDepths, Measurements, SampledKmer};
 use thresh_rules::measure::{EarlierGraph, Genome, Merged, Round, Survey};
@@ -36,8 +36,8 @@ type Measured = ((Lengths, Option<Genome>), Vec<u8>);
 /// One node measures the genome while the others wait. It keeps the result here, in case the team is interrupted meanwhile.
 pub(crate) type MeasureMemo = Arc<Mutex<Option<Measured>>>;
 
-/// Counts the sequences of each length on all nodes. The whole team must call this.
-pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Lengths> {
+/// Counts the sequences of each length on all nodes, with the next reduction. The whole team must call this.
+pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Later<Lengths>> {
     let parts = team.for_each(sequences.chunks(), Lengths::new, |lengths, chunk| {
         sequences.for_each(chunk, |_, it| *lengths.entry(it.sequence.len() as u64).or_default() += 1)
     })?;
@@ -45,7 +45,7 @@ pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Lengths> {
         more.into_iter().for_each(|(length, count)| *all.entry(length).or_default() += count);
         all
     };
-    team.all_reduce(parts.into_iter().fold(Lengths::new(), merge), merge)
+    Ok(team.reduce_later(parts.into_iter().fold(Lengths::new(), merge), merge))
 }
 
 /// Measures the assembly of all nodes, whose reads are so many. The whole team must call this, but only rank 0 gets the

@@ -21,7 +21,7 @@ use crate::carry::Carried;
 use crate::checkpoint::{Checkpoint, Role, Slot};
 use crate::context::Context;
 use crate::contigs::{Assembly, Surveyed};
-use crate::count::{Counted, Input, Table, Tables, revise_shares};
+use crate::count::{Counted, Input, Table, Tables, revise_shares_after};
 use crate::measure::earlier_graph;
 use crate::progress::Phase;
 use crate::stage::digest;
@@ -151,8 +151,8 @@ fn finish<const W: usize>(
             Use::Pairs(_) => Some(0),
         };
         let mut graph = thresh_graph::clean::<W>(team, unitigs, rules, min_len)?;
-        let survey = matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose()?;
-        revise_shares(context)?;
+        let merge = || matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose();
+        let survey = revise_shares_after(context, merge)?;
         (graph.finish(carried.kept(team)?)?, survey)
     };
 

@@ -2,7 +2,7 @@
 
 use thresh_exchange::Result;
 use thresh_graph::Sequences;
-use thresh_pairs::{Batches, Joiner, Totals};
+use thresh_pairs::{Batches, Joiner, Outcome};
 use thresh_rules::library::GivenAs;
 use thresh_rules::pairs::PairRules;
 
@@ -22,12 +22,13 @@ pub(crate) struct Scaffolded<'a> {
 pub(crate) fn by_pairs<'a>(
     context: &Context<'a>,
     rules: &PairRules,
-    (joiner, totals): (&Joiner, &Totals),
+    joiner: &Joiner,
     mut draft: Draft<Sequences>,
 ) -> Result<Scaffolded<'a>> {
     let mut libraries = Libraries::new(&context.reads, Some(joiner.lanes.clone()));
-    libraries.add(&context.reads_of(GivenAs::MatePairs).lanes, joiner.scaffold(context.team, &mut draft.sequences)?);
-    let (totals, figures) = totals.of_team(context.team, draft.figures)?;
+    let Outcome { libraries: measured, totals, figures } =
+        joiner.scaffold(context.team, &mut draft.sequences, draft.figures)?;
+    libraries.add(&context.reads_of(GivenAs::MatePairs).lanes, measured);
     context.verify_totals(&totals)?;
     context.verify("the k-mers in the contigs, with those left out,", figures.accounted_for, figures.in_graph)?;
     settle_doubts(context, rules, &draft.sequences, &mut libraries)?;
@@ -44,13 +45,13 @@ pub(crate) fn by_mate_pairs<'a>(
     let (mut libraries, lanes) = (Libraries::new(&context.reads, None), context.reads_of(GivenAs::MatePairs).lanes);
     if !lanes.is_empty() || !libraries.in_doubt().is_empty() {
         context.enter(k, Phase::SPELL);
-        let (team, rules, totals) = (context.team, rules()?, Totals::default());
+        let (team, rules) = (context.team, rules()?);
         if !lanes.is_empty() {
-            let scaffold = |batches: &Batches| {
-                thresh_pairs::scaffold_by_mate_pairs(team, &rules, batches, &mut draft.sequences, &totals)
-            };
-            libraries.add(&lanes, with_batches(context, k, &lanes, scaffold)?);
-            context.verify_totals(&totals.of_team(team, 0)?.0)?;
+            let scaffold =
+                |batches: &Batches| thresh_pairs::scaffold_by_mate_pairs(team, &rules, batches, &mut draft.sequences);
+            let outcome = with_batches(context, k, &lanes, scaffold)?;
+            context.verify_totals(&outcome.totals)?;
+            libraries.add(&lanes, outcome.libraries);
         }
         settle_doubts(context, &rules, &draft.sequences, &mut libraries)?;
     }

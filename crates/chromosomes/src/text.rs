@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use thresh_dna::mix;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Later, Result, Team};
 use thresh_graph::Text;
 use thresh_rules::agp::AGP_HEADER;
 use thresh_rules::chromosomes::scaffolds::{DOUBTS_HEADER, Row, Writer};
@@ -122,7 +122,7 @@ impl Scaffolds {
     }
 
     /// The number of the scaffolds of each length, on all nodes. The whole team must call this.
-    pub fn lengths(&self, team: &Team) -> Result<BTreeMap<u64, u64>> {
+    pub fn lengths(&self, team: &Team) -> Result<Later<BTreeMap<u64, u64>>> {
         let own = team.for_each(self.tiles.len(), BTreeMap::new, |lengths, tile| {
             let firsts = self.tiles[tile].rows.get()?.into_iter().filter(|row| row.rank == 0);
             firsts.for_each(|row| *lengths.entry(row.scaffold_len).or_default() += 1);
@@ -132,7 +132,7 @@ impl Scaffolds {
             more.into_iter().for_each(|(len, count)| *all.entry(len).or_default() += count);
             all
         };
-        team.all_reduce(own.into_iter().fold(BTreeMap::new(), merge), merge)
+        Ok(team.reduce_later(own.into_iter().fold(BTreeMap::new(), merge), merge))
     }
 
     fn lines(&self, team: &Team, header: &'static [u8], write: fn(&Writer, &mut Vec<u8>, &Row)) -> Result<Text<'_>> {

@@ -11,10 +11,10 @@ use thresh_rules::pairs::{Inserts, MOST_LATER_EXTENSIONS, PairRules, Unusable};
 use crate::distant::Distant;
 use crate::evidence::{Evidence, Pass, PassStore, Passes, Recruiter};
 use crate::layout::{Figures, Layout, OpenEnds};
-use crate::placing::{Batches, LaneSamples, LazyIndex, MateLibraries, PlacedReads, measure_inserts};
+use crate::placing::{Batches, LaneSamples, LazyIndex, PlacedReads, measure_inserts};
 use crate::setting::Setting;
 use crate::totals::Totals;
-use crate::{Memo, Waypoints, scaffolds};
+use crate::{Memo, Outcome, Waypoints, scaffolds};
 
 /// A team under churn places its reads in so many portions.
 const PORTIONS_UNDER_CHURN: usize = 3;
@@ -149,12 +149,12 @@ impl<'a> Joiner<'a> {
         }
     }
 
-    /// Adds the scaffolds to the sequences. Gives the libraries of mate pairs, as measured in the contigs.
-    pub fn scaffold(&self, team: &Team, sequences: &mut Sequences) -> Result<MateLibraries> {
+    /// Adds the scaffolds to the sequences. `figures` are this node's share of those of [`Self::spell`].
+    pub fn scaffold(&self, team: &Team, sequences: &mut Sequences, figures: Figures) -> Result<Outcome> {
         let Input { rules, batches, totals, .. } = self.input;
         // Some nodes may have freed the earlier index while others have kept it, and all must build one together.
         let placed = self.input.place(team, &self.input.index(), &self.placed)?;
-        scaffolds::add(team, rules, Some((self.setting(), placed)), batches, sequences, totals)
+        scaffolds::add(team, rules, Some((self.setting(), placed)), batches, sequences, (totals, figures))
     }
 
     fn setting(&self) -> Setting<'_> {

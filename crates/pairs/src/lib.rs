@@ -51,6 +51,7 @@ pub use crate::joiner::{Input, Joiner, Step};
 pub use crate::layout::Figures;
 pub use crate::placing::{Batches, LaneSamples, LaneShare, MateLibraries, PlacementMemo};
 use crate::placing::{IndexMemo, PlacedMatePairs};
+pub use crate::scaffolds::Outcome;
 pub use crate::totals::{Total, Totals};
 pub use crate::waypoints::Waypoints;
 
@@ -78,9 +79,8 @@ pub fn scaffold_by_mate_pairs(
     rules: &PairRules,
     batches: &Batches,
     sequences: &mut Sequences,
-    totals: &Totals,
-) -> Result<MateLibraries> {
-    scaffolds::add(team, rules, None, batches, sequences, totals)
+) -> Result<Outcome> {
+    scaffolds::add(team, rules, None, batches, sequences, (&Totals::default(), Figures::default()))
 }
 
 /// Measures the lanes in [`Batches::mate_libraries`] in some contigs, and makes no use of them.

@@ -1,10 +1,10 @@
 //! The counts by which each stage shows that what went in has come out.
 
-use std::ops::Add;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use serde::{Serialize, de::DeserializeOwned};
 use thresh_exchange::{Result, Team};
+
+use crate::layout::Figures;
 
 /// One quantity, as it went into a step and as it came out. Over all nodes, the two must be equal.
 #[derive(Default)]
@@ -70,12 +70,18 @@ pub struct Total {
 }
 
 impl Totals {
-    /// Adds up the counts of all nodes, and in the same step any `others`.
-    pub fn of_team<T: Add<Output = T> + Serialize + DeserializeOwned>(
+    /// Adds up the counts of all nodes, and in the same step their `figures`.
+    pub fn of_team(&self, team: &Team, figures: Figures) -> Result<(Vec<Total>, Figures)> {
+        self.of_team_after(team, figures, || Ok(()))
+    }
+
+    /// The same, by a ride on the first reduction of some `work` that counts nothing.
+    pub(crate) fn of_team_after(
         &self,
         team: &Team,
-        others: T,
-    ) -> Result<(Vec<Total>, T)> {
+        figures: Figures,
+        work: impl FnOnce() -> Result<()>,
+    ) -> Result<(Vec<Total>, Figures)> {
         let named = [
             ("the k-mers in the index of the anchors", &self.indexed_kmers),
             ("the pairs that were placed", &self.pairs),
@@ -91,11 +97,12 @@ impl Totals {
             ("the contigs in the scaffolds", &self.scaffolded_contigs),
         ];
         let own: Vec<u64> = named.iter().flat_map(|(_, counts)| counts.both()).collect();
-        let add = |one: (Vec<u64>, T), other: (Vec<u64>, T)| {
+        let add = |one: (Vec<u64>, Figures), other: (Vec<u64>, Figures)| {
             (one.0.iter().zip(other.0).map(|(a, b)| a + b).collect(), one.1 + other.1)
         };
-        let (sums, others) = team.all_reduce((own, others), add)?;
+        let later = team.reduce_later((own, figures), add);
+        let (sums, figures) = work().and_then(|()| later.get(team))?;
         let totals = named.iter().zip(sums.as_chunks().0);
-        Ok((totals.map(|(&(what, _), &[expected, found])| Total { what, expected, found }).collect(), others))
+        Ok((totals.map(|(&(what, _), &[expected, found])| Total { what, expected, found }).collect(), figures))
     }
 }

@@ -63,11 +63,12 @@ pub(super) fn share_by_trial(context: &Context, plan: &Plan, inventories: &[Inve
     let (team, capacities) = (context.team, context.team.capacities());
     let batches_per_thread = context.reads.batches / capacities.iter().map(|it| it.threads).sum::<usize>();
     let has_room = context.node.memory >= context.node.workload.liked();
-    if batches_per_thread < context.tuning.balance_from_batches || !team.all_reduce(has_room, |a, b| a && b)? {
+    if batches_per_thread < context.tuning.balance_from_batches {
         return Ok(false);
     }
     let batches = batches_per_thread.div_ceil(TRIAL_ONE_IN).clamp(1, TRIAL_BATCHES_PER_THREAD_MAX) * team.threads();
-    let speeds = team.all_gather(trial(context, plan, batches)?)?;
+    let own = has_room.then(|| trial(context, plan, batches)).transpose()?;
+    let Some(speeds) = team.all_gather(own)?.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
     let Some(paces) = paces(&capacities, &speeds, TOLERANCE_IN_TRIAL) else { return Ok(false) };
     if paces[team.rank()] < 1.0 {
         let percent = (100.0 * paces[team.rank()]) as u32;
@@ -124,13 +125,21 @@ pub(super) fn share_hashes(context: &Context, speeds: &[Option<f64>]) {
 
 /// Gives fewer hashes to the nodes that have been busy for longer than most, and more again to those that have recovered. The whole
 /// team must call this, while no data has to be found by its hash.
-pub(crate) fn revise_shares(context @ Context { team, node, .. }: &Context) -> Result<()> {
-    if node.spans_hosts
-        && let Some(paces) = revised(&team.capacities(), &team.shares(), &team.all_gather(team.take_busy_time())?)
+pub(crate) fn revise_shares(context: &Context) -> Result<()> {
+    revise_shares_after(context, || Ok(()))
+}
+
+/// Does that after some `work`, on whose first reduction the times ride.
+pub(crate) fn revise_shares_after<T>(context: &Context, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let Context { team, node, .. } = context;
+    let busy = node.spans_hosts.then(|| team.gather_later(team.take_busy_time()));
+    let done = work()?;
+    if let Some(busy) = busy
+        && let Some(paces) = revised(&team.capacities(), &team.shares(), &busy.get(team)?)
     {
         set_shares(context, &paces);
     }
-    Ok(())
+    Ok(done)
 }
 
 fn revised(capacities: &[Capacity], shares: &Shares, busy: &[Duration]) -> Option<Vec<f64>> {

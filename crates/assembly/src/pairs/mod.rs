@@ -20,7 +20,6 @@ use thresh_rules::{Haplotypes, Options};
 use self::saved::{PassCheckpoints, TaskWaypoints};
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished, Surveyed};
-use crate::count::revise_shares;
 use crate::drafts::{self, Draft, Spelt};
 use crate::measure::MeasureMemo;
 use crate::progress::Phase;
@@ -151,7 +150,7 @@ fn join<'a>(
             Err(unusable) => return Ok(Err(unusable)),
         };
     let scaffold = |joiner: &Joiner, contigs: Stage<Draft<Sequences>>| {
-        let stage = contigs.then("scaffolds", (), |draft| scaffolds::by_pairs(context, rules, (joiner, totals), draft));
+        let stage = contigs.then("scaffolds", (), |draft| scaffolds::by_pairs(context, rules, joiner, draft));
         Ok(Joined { scaffolded: stage.run()?, inserts: joiner.inserts.clone(), distant: joiner.distant })
     };
     let draft =
@@ -193,7 +192,6 @@ fn spell<'a>(
     };
     Stage::within(context, key, ()).then("join", (), move |()| {
         let ([contigs, alternates], figures) = joiner.spell(context.team, &announce)?;
-        revise_shares(context)?;
         Ok(Draft { sequences: Spelt { contigs, alternates, are_unitigs: false }, figures, long_reads: None })
     })
 }

@@ -62,7 +62,7 @@ impl Sequences {
 
     /// Takes each unitig of a graph as a contig, and the kept k-mers that those lack as alternates. No unitig can hold another.
     pub fn of_unitigs(team: &Team, graph: &UnitigGraph) -> Result<Self> {
-        Self::sort(team, graph, [Self::list_unitigs(team, graph)?, Vec::new()], false)
+        Self::sort(team, graph, [Self::list_unitigs(team, graph)?, Vec::new()], false, || Ok(()))
     }
 
     /// Lists this node's unitigs as contigs.
@@ -88,7 +88,7 @@ impl Sequences {
         contigs: Vec<StoredContigs>,
         alternates: Vec<StoredContigs>,
     ) -> Result<Self> {
-        Self::sort(team, graph, [contigs, alternates], true)
+        Self::sort(team, graph, [contigs, alternates], true, || Ok(()))
     }
 
     /// Takes contigs and alternates that are not paths through a [`UnitigGraph`], and only sorts and names them.
@@ -106,10 +106,17 @@ impl Sequences {
         Ok(())
     }
 
-    /// Does the same. Unless any sequence `may_be_held` by a longer one, that is not looked for.
-    pub fn sort(team: &Team, graph: &UnitigGraph, lists: [Vec<StoredContigs>; 2], may_be_held: bool) -> Result<Self> {
+    /// Does the same. Unless any sequence `may_be_held` by a longer one, that is not looked for. `before_hashing` is called before
+    /// anything is sent by its hash. If it takes a reduction, that spares one here.
+    pub fn sort(
+        team: &Team,
+        graph: &UnitigGraph,
+        lists: [Vec<StoredContigs>; 2],
+        may_be_held: bool,
+        before_hashing: impl FnOnce() -> Result<()>,
+    ) -> Result<Self> {
         let [contigs, mut alternates] = lists;
-        let (kmers, held) = search::search(team, graph, &contigs, &mut alternates, may_be_held)?;
+        let (kmers, held) = search::search(team, graph, &contigs, &mut alternates, may_be_held, before_hashing)?;
         Self::order(team, graph.k(), [contigs, alternates], held, kmers)
     }
 

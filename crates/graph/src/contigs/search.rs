@@ -16,7 +16,7 @@ use std::num::Wrapping;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::with_width;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Later, Result, Team};
 use thresh_rules::format::Visit;
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, all_to_all, together};
 
@@ -39,10 +39,12 @@ pub(super) fn search(
     contigs: &[StoredContigs],
     alternates: &mut Vec<StoredContigs>,
     may_be_held: bool,
+    before_hashing: impl FnOnce() -> Result<()>,
 ) -> Result<(KmerChecksum, Vec<Vec<usize>>)> {
     let ((unvisited, mut kmers), mut held) = (unvisited(team, graph, contigs)?, Vec::new());
     let all_kept = || unvisited.iter().chain(&graph.kept);
-    let sizes = Sizes::of_team(team, all_kept(), contigs, alternates)?;
+    let sizes = Sizes::of_team(team, all_kept(), contigs, alternates);
+    let sizes = before_hashing().and_then(|()| sizes.get(team))?;
     let by_list = BucketLayout::with_buckets(team, sizes.most_lists);
     assert!((sizes.most_lists * team.size()) >> Source::LIST_BITS == 0, "a team has fewer than four million lists");
     let mut sent_kmers = sizes.written_kmers;
@@ -122,11 +124,11 @@ impl Sizes {
         kept: impl Iterator<Item = &'a KeptList> + Clone,
         contigs: &[StoredContigs],
         alternates: &[StoredContigs],
-    ) -> Result<Self> {
-        let add = |mut all: BTreeMap<usize, u64>, (k, kmers)| {
+    ) -> Later<Self> {
+        fn add(mut all: BTreeMap<usize, u64>, (k, kmers): (usize, u64)) -> BTreeMap<usize, u64> {
             *all.entry(k).or_default() += kmers;
             all
-        };
+        }
         let own = Self {
             most_lists: kept.clone().count().max(contigs.len() + alternates.len()),
             kept_kmers: kept.map(|list| (list.k, list.kmers)).fold(BTreeMap::new(), add),
@@ -134,7 +136,7 @@ impl Sizes {
             visited_kmers: contigs.iter().map(|list| list.sizes.visited_kmers).sum(),
             any_without_visits: contigs.iter().any(|list| list.sizes.any_without_visits),
         };
-        team.all_reduce(own, |one, other| Self {
+        team.reduce_later(own, |one, other| Self {
             most_lists: one.most_lists.max(other.most_lists),
             kept_kmers: other.kept_kmers.into_iter().fold(one.kept_kmers, add),
             written_kmers: one.written_kmers + other.written_kmers,

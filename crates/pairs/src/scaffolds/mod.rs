@@ -14,9 +14,20 @@ use thresh_rules::pairs::scaffolds::ScaffoldRules;
 use self::gaps::Gaps;
 use self::spans::{Ordinary, Spans};
 use self::spell::Parts;
+use crate::layout::Figures;
 use crate::placing::{Batches, MateLibraries, PlacedMatePairs, PlacedReads};
 use crate::setting::Setting;
-use crate::totals::Totals;
+use crate::totals::{Total, Totals};
+
+/// What is known once the scaffolds have been added.
+pub struct Outcome {
+    /// The libraries of mate pairs, as measured in the contigs.
+    pub libraries: MateLibraries,
+    /// What all stages must have conserved. The contigs may be published only if each of these adds up.
+    pub totals: Vec<Total>,
+    /// The figures of all nodes together.
+    pub figures: Figures,
+}
 
 /// Adds the scaffolds to the sequences. Each contig is in exactly one of those that all nodes then have. `ordinary` is
 /// given if the contigs were joined by pairs.
@@ -26,8 +37,8 @@ pub(crate) fn add(
     ordinary: Option<(Setting, &PlacedReads)>,
     batches: &Batches,
     sequences: &mut Sequences,
-    totals: &Totals,
-) -> Result<MateLibraries> {
+    (totals, figures): (&Totals, Figures),
+) -> Result<Outcome> {
     let contigs = &sequences.contigs;
     let mate_pairs = PlacedMatePairs::place(team, rules, batches, contigs, totals)?;
     let usable = mate_pairs.libraries.iter().map(|library| library.as_ref().ok());
@@ -35,13 +46,18 @@ pub(crate) fn add(
     let ordinary = ordinary.map(|(setting, placed)| Ordinary { setting, placed, all_pairs: batches.all_pairs });
     let spans = Spans::gather(team, &rules, ordinary, &mate_pairs, contigs)?;
     let libraries = mate_pairs.into_libraries();
-    for _ in 0..rules.passes() {
+    let spell_longer = |sequences: &Sequences| {
         let (contigs, scaffolds) = (&sequences.contigs, sequences.scaffolds.as_ref());
         let carried = scaffolds.map(|it| spans.in_scaffolds(team, &rules, contigs.names(), it)).transpose()?;
         let parts = scaffolds.map_or(Parts::Contigs(contigs), Parts::Scaffolds);
         let gaps = Gaps::choose(team, &rules, parts.all().names(), carried.as_ref().unwrap_or(&spans))?;
-        let longer = spell::scaffolds(team, &rules, parts, &gaps, &totals.scaffolded_contigs)?;
+        spell::scaffolds(team, &rules, parts, &gaps, &totals.scaffolded_contigs)
+    };
+    let mut longer = spell_longer(sequences)?;
+    for _ in 1..rules.passes() {
         sequences.add_scaffolds(team, longer)?;
+        longer = spell_longer(sequences)?;
     }
-    Ok(libraries)
+    let (totals, figures) = totals.of_team_after(team, figures, || sequences.add_scaffolds(team, longer))?;
+    Ok(Outcome { libraries, totals, figures })
 }

@@ -3,7 +3,7 @@
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{EditableGraph, SequenceBuf, Sequences, Text, Unitigs};
-use thresh_pairs::{Batches, Figures, Input, Joiner, Memo, Totals};
+use thresh_pairs::{Batches, Input, Joiner, Memo, Outcome, Totals};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::Options;
 use thresh_rules::pairs::Unusable;
@@ -78,11 +78,11 @@ pub fn join_with_memos(
             };
             let (memo, store, totals) = (&memos[team.rank()], &Store(team, passes), &Totals::default());
             let input = Input { graph: &graph, rules: &rules, batches: &batches, memo, store, waypoints: &(), totals };
-            let (sequences, figures) = match sequences(team, input, &Store(team, &passes_of_second_join))? {
-                Ok(joined) => joined,
-                Err(unusable) => return Ok(Err(unusable)),
-            };
-            let (totals, figures) = totals.of_team(team, figures)?;
+            let (sequences, Outcome { totals, figures, .. }) =
+                match sequences(team, input, &Store(team, &passes_of_second_join))? {
+                    Ok(joined) => joined,
+                    Err(unusable) => return Ok(Err(unusable)),
+                };
             assert!(totals.iter().all(|total| total.found == total.expected), "{totals:?}");
             *passes.indexed_kmers.lock() = totals.iter().find(|it| it.what.contains("in the index")).unwrap().found;
             assert_eq!(figures.accounted_for, figures.in_graph);
@@ -104,13 +104,14 @@ pub fn join_with_memos(
 }
 
 /// Joins the unitigs, once more if many pairs lie far apart, and adds the scaffolds.
-fn sequences(team: &Team, input: Input, second_store: &Store) -> Result<Result<(Sequences, Figures), Unusable>> {
+fn sequences(team: &Team, input: Input, second_store: &Store) -> Result<Result<(Sequences, Outcome), Unusable>> {
     let spell = |joiner: &Joiner| -> Result<_> {
         let ([contigs, alternates], figures) = joiner.spell(team, &drop)?;
         Ok((Sequences::of_lists(team, input.graph, contigs, alternates)?, figures))
     };
-    let scaffold =
-        |joiner: &Joiner, (mut sequences, figures)| joiner.scaffold(team, &mut sequences).map(|_| (sequences, figures));
+    let scaffold = |joiner: &Joiner, (mut sequences, figures)| {
+        joiner.scaffold(team, &mut sequences, figures).map(|it| (sequences, it))
+    };
     let joiner = match Joiner::new(team, input)? {
         Ok(joiner) => joiner,
         Err(unusable) => return Ok(Err(unusable)),

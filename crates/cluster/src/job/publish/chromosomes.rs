@@ -32,7 +32,7 @@ impl Publisher<'_> {
         let (drafts, config, team) = (self.begin(0, reads), self.out.config, &*self.out.member.team);
         let mut texts = texts(team, scaffolds)?;
         texts.push((SIZES, scaffolds.sizes(team)?));
-        let folders = Folders::survey(&self.out, &drafts)?;
+        let (folders, texts) = Folders::survey(&self.out, &drafts, || Ok(texts))?;
         let (manifest, ()) = self.write((&drafts, &folders), &texts, || Ok(()))?;
         let warnings = config.input_warnings.iter().chain(&ordered.warnings).cloned();
         let job = self.recorder.describe_job(reads)?;

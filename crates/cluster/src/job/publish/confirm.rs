@@ -9,8 +9,11 @@
 //! the job is a later one with more of those, it tries to publish again too. If it has no more, or that fails, the job succeeds all the
 //! same, and each host that lacks the whole results keeps its batches of the streams.
 
+use std::cmp::Ordering;
+
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
 use thresh_files::out::MANIFEST;
 
@@ -33,6 +36,23 @@ pub(in crate::job) struct Confirmed {
     pub is_at_risk: bool,
     /// Whether this team should try to make the copies that it lacks.
     pub may_get_copies: bool,
+}
+
+/// What some members see of a publication.
+#[derive(Serialize, Deserialize)]
+struct Sightings {
+    /// The numbers of the files.
+    seen: FixedBitSet,
+    /// Where the first of them sees the contigs or their manifest, and its host.
+    place: Option<(String, String)>,
+    /// The copies of parts that are as they were published.
+    parts: usize,
+}
+
+impl Sightings {
+    fn merge(self, other: Self) -> Self {
+        Self { seen: &self.seen | &other.seen, place: self.place.or(other.place), parts: self.parts + other.parts }
+    }
 }
 
 /// Looks at the files that have just been given their final names.
@@ -90,33 +110,41 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     if remembered.is_none() && !member.follows_another_team {
         return Ok(None);
     }
-    let known =
-        (remembered.as_ref().map(|it| it.outline.clone()), config.keeping_of(out.updates.job()).unwrap_or_default());
-    let (latest, keeping) = team.all_reduce(known, |a, b| (a.0.max(b.0), a.1.max(b.1)))?;
-    let Some(outline) = latest else { return Ok(None) };
-    let mut seen = remembered.filter(|it| it.outline == outline).map_or_else(Vec::new, |it| it.files);
-    // The outline thus outlasts the restart of all nodes in turn.
-    own.lock().get_or_insert_with(|| Publication { outline: outline.clone(), files: Vec::new() });
-    let Outline { epoch, reads, inputs: (files, assemblies), file_count, part_copies, spread, manifest } = outline;
-
-    seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
-    let own_parts = seen.iter().filter(|file| config.spec.parts && file.number > 0).count();
     let describe = || {
         let name = if config.spec.parts { MANIFEST } else { config.spec.last_file() };
         (out::describe_place(config, &config.out.join(name)), config.location.host.clone())
     };
-    // A team that has published has made what copies it could. If any is amiss since, that is the user's doing.
-    let has_tried = epoch == member.view.epoch || out.reporter.has_failed_to_copy();
-    let share = |own: &FixedBitSet| {
-        let own_sightings = (own.clone(), own.contains(0).then(describe), own_parts, has_tried);
-        team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1), a.2 + b.2, a.3 || b.3))
+    let (own_outline, mut files) = remembered.map_or((None, Vec::new()), |it| (Some(it.outline), it.files));
+    files.retain(|file| FileVersion::of(&file.path) == Some(file.version));
+    let own_parts = files.iter().filter(|file| config.spec.parts && file.number > 0).count();
+    let mut own_seen = FixedBitSet::from_iter(files.iter().map(|file| file.number));
+    let sightings_of =
+        |seen: &FixedBitSet| Sightings { seen: seen.clone(), place: seen.contains(0).then(describe), parts: own_parts };
+
+    // What a member sees of an earlier publication than the latest does not count.
+    let of_latest = |a: (Option<Outline>, Sightings), b: (Option<Outline>, Sightings)| match a.0.cmp(&b.0) {
+        Ordering::Equal => (a.0, a.1.merge(b.1)),
+        Ordering::Greater => a,
+        Ordering::Less => b,
     };
-    let mut own_seen = FixedBitSet::from_iter(seen.iter().map(|file| file.number));
-    let (mut seen, mut place, copies_seen, has_tried) = share(&own_seen)?;
+    let known = (config.keeping_of(out.updates.job()).unwrap_or_default(), out.reporter.has_failed_to_copy());
+    let known = team.reduce_later(known, |a, b| (a.0.max(b.0), a.1 || b.1));
+    let (latest, sightings) = team.all_reduce((own_outline.clone(), sightings_of(&own_seen)), of_latest)?;
+    let (Some(outline), (keeping, has_failed_to_copy)) = (latest, known.get(team)?) else { return Ok(None) };
+    if own_outline.as_ref() != Some(&outline) {
+        own_seen.clear();
+    }
+    // The outline thus outlasts the restart of all nodes in turn.
+    own.lock().get_or_insert_with(|| Publication { outline: outline.clone(), files: Vec::new() });
+    let Outline { epoch, reads, inputs: (files, assemblies), file_count, part_copies, spread, manifest } = outline;
+
+    // A team that has published has made what copies it could. If any is amiss since, that is the user's doing.
+    let has_tried = epoch == member.view.epoch || has_failed_to_copy;
+    let Sightings { mut seen, mut place, parts: copies_seen } = sightings;
     if let Some(manifest) = manifest.filter(|_| seen.count_ones(..) < file_count) {
         let is_listing = |text: &[u8]| hash_of(&text) == manifest;
         own_seen.extend(out.drafts().sound_parts(is_listing, &config.location.host, |number| !seen.contains(number)));
-        (seen, place, ..) = share(&own_seen)?;
+        Sightings { seen, place, .. } = team.all_reduce(sightings_of(&own_seen), Sightings::merge)?;
     }
     let is_here = own_seen.contains(0);
     let Some((place, host)) = place.filter(|_| seen.count_ones(..) == file_count) else {

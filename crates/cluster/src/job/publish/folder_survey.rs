@@ -5,26 +5,37 @@
 
 use thresh_exchange::Result;
 use thresh_files::Drafts;
+use thresh_graph::Text;
 
 use super::folder::OutFolder;
 use super::folders::{Folders, further_of};
+use super::routes::holders_of_part;
 use crate::config::Location;
 use crate::source::Source;
 
 impl Folders {
     /// The whole team must call this. Afterwards only the publishers have a private folder. Those are made before any
     /// member goes on, so a later epoch is sure to find them and fence their writers off.
-    pub fn survey(out: &OutFolder, drafts: &Drafts) -> Result<Self> {
+    ///
+    /// Meanwhile it makes the `texts` of the large results, on whose reductions its first step can ride.
+    pub fn survey<'a, T: AsRef<[(&'static str, Text<'a>)]>>(
+        out: &OutFolder,
+        drafts: &Drafts,
+        texts: impl FnOnce() -> Result<T>,
+    ) -> Result<(Self, T)> {
         let (team, spec) = (&*out.member.team, &out.config.spec);
         let is_needed = team.rank() == 0 || spec.parts;
         if !spec.parts && !spec.own_inputs {
+            let texts = texts()?;
             if is_needed {
                 drafts.make_private_folder().map_err(|error| out.cannot_write(error))?;
             }
-            return Ok(Self { publishers: vec![Some(0); team.size()], further: Vec::new(), has_stand_ins: false });
+            let (publishers, further, part_holders) = (vec![Some(0); team.size()], Vec::new(), Vec::new());
+            return Ok((Self { publishers, further, has_stand_ins: false, part_holders }, texts));
         }
         let made = drafts.make_private_folder();
-        let writers = team.all_gather(made.is_ok().then_some(out.config.incarnation))?;
+        let writers = team.gather_later(made.is_ok().then_some(out.config.incarnation));
+        let (texts, writers) = (texts()?, writers.get(team)?);
         // A member that cannot use its folder need not have one, and leaves everything to rank 0.
         let unless_spared = |out: &OutFolder, error| if is_needed { Err(out.cannot_write(error)) } else { Ok(None) };
         let find_publisher = || {
@@ -44,12 +55,14 @@ impl Folders {
             }
         };
         let has_streams = out.updates.sources().iter().any(Source::is_stream);
-        let (publishers, have_streams): (Vec<_>, Vec<_>) =
-            team.all_gather((publisher, has_streams))?.into_iter().unzip();
+        let own_holders =
+            Vec::from_iter((0..texts.as_ref().len()).filter(|_| spec.parts).map(|it| holders_of_part(out, it)));
+        let (publishers, have_streams, part_holders): (Vec<_>, Vec<_>, Vec<_>) =
+            team.all_gather((publisher, has_streams, own_holders))?.into_iter().collect();
         let copies = if have_streams[0] && !spec.parts { out.member.copies } else { 1 };
         let further = further_of(&publishers, &out.member.locations, copies);
         let has_stand_ins = are_enough(out, |rank| publishers[rank].is_some() && publishers[rank] != publisher);
-        let folders = Self { publishers, further, has_stand_ins };
+        let folders = Self { publishers, further, has_stand_ins, part_holders };
         if folders.further.contains(&team.rank()) {
             out.reporter.become_publisher();
         }
@@ -57,7 +70,7 @@ impl Folders {
             // An empty folder that stays is in nobody's way.
             let _ = drafts.withdraw();
         }
-        Ok(folders)
+        Ok((folders, texts))
     }
 
     /// Adds what the survey has shown of this member's folder.

@@ -13,6 +13,8 @@ pub(super) struct Folders {
     pub further: Vec<usize>,
     /// See [`OutFolder::has_stand_ins`](super::OutFolder::has_stand_ins).
     pub has_stand_ins: bool,
+    /// Under `--parts`, the ranks that hold each rank's part of each result.
+    pub part_holders: Vec<Vec<Vec<usize>>>,
 }
 
 impl Folders {

@@ -76,8 +76,8 @@ impl Publisher<'_> {
     ) -> Result<()> {
         let k = finished.statistics.rounds.last().map_or(0, |round| round.k);
         let (drafts, config, team) = (self.begin(k, reads), self.out.config, &*self.out.member.team);
-        let texts = texts(team, &config.spec.options, finished, ordered)?;
-        let folders = Folders::survey(&self.out, &drafts)?;
+        let (folders, texts) =
+            Folders::survey(&self.out, &drafts, || texts(team, &config.spec.options, finished, ordered))?;
         let (manifest, measured) =
             self.write((&drafts, &folders), &texts, || record::measure(team, finished, ordered, reads))?;
         let (run, measurements) =
@@ -107,7 +107,7 @@ impl Publisher<'_> {
     ) -> Result<()> {
         let (drafts, config, team) = (self.begin(comparison.k, reads), self.out.config, &*self.out.member.team);
         let texts = Vec::from_iter([SEQUENCES, ERRORS].into_iter().zip(places.texts(team)?));
-        let folders = Folders::survey(&self.out, &drafts)?;
+        let (folders, texts) = Folders::survey(&self.out, &drafts, || Ok(texts))?;
         let (manifest, ()) = self.write((&drafts, &folders), &texts, || Ok(()))?;
         let job = self.recorder.describe_job(reads)?;
         let steps = self.recorder.steps_file(&job);

@@ -34,9 +34,12 @@ pub(super) fn measure<'a>(
     ordered: Option<&'a Ordered>,
     reads: &Reads,
 ) -> Result<Measured<'a>> {
+    let scaffolds = match ordered.and_then(|it| it.scaffolds.as_ref()) {
+        Some(chromosomes) => Some(chromosomes.lengths(team)?),
+        None => finished.sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it)).transpose()?,
+    };
     let (lengths, measurements) = thresh_assembly::measure(team, finished, reads.summary.reads)?;
-    let by_pairs = || finished.sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it));
-    let scaffolds = ordered.and_then(|it| Some(it.scaffolds.as_ref()?.lengths(team))).or_else(by_pairs).transpose()?;
+    let scaffolds = scaffolds.map(|it| it.get(team)).transpose()?;
     Ok(Measured { lengths, scaffolds, measurements, ordered })
 }
 

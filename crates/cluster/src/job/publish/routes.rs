@@ -68,19 +68,26 @@ pub(super) fn to_whole(
     Ok(made.into_iter().enumerate().map(route).collect())
 }
 
-/// Sends each member's range into a part on its own host, and into copies on its partners. The results go to
-/// different partners, since each link's text is written by one thread.
-pub(super) fn to_parts(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
-    let (team, placement) = (&*out.member.team, out.member.placement_by_speed());
-    let own_holders = |number: usize| {
-        let mut holders =
-            Vec::from_iter([team.rank()].into_iter().chain(placement.partners().iter().copied().cycle().nth(number)));
-        if out.member.copies > 2 {
-            holders.extend(placement.targets(&holders, out.member.copies, number));
-        }
-        holders
-    };
-    let holders = team.all_gather(Vec::from_iter((0..texts.len()).map(own_holders)))?;
+/// The ranks that hold this member's part of the result with some number: itself, and its partners. The results go to different
+/// partners, since each link's text is written by one thread.
+pub(super) fn holders_of_part(OutFolder { member, .. }: &OutFolder, number: usize) -> Vec<usize> {
+    let placement = member.placement_by_speed();
+    let mut holders =
+        Vec::from_iter([member.rank()].into_iter().chain(placement.partners().iter().copied().cycle().nth(number)));
+    if member.copies > 2 {
+        holders.extend(placement.targets(&holders, member.copies, number));
+    }
+    holders
+}
+
+/// Sends each member's range into a part on its own host, and into copies on its other `holders`, which are by rank and then by result.
+pub(super) fn to_parts(
+    out: &OutFolder,
+    drafts: &Drafts,
+    holders: &[Vec<Vec<usize>>],
+    texts: &[(&'static str, Text)],
+) -> Result<Vec<Route>> {
+    let team = &*out.member.team;
     let route = |(number, (name, text)): (usize, &(&str, Text))| {
         let holders_of = |rank: usize| holders[rank][number].clone();
         let (mut made, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);

@@ -31,7 +31,7 @@ impl Publisher<'_> {
         record: impl FnOnce(Job) -> Record,
     ) -> Result<()> {
         let drafts = self.begin(k, reads);
-        let folders = Folders::survey(&self.out, &drafts)?;
+        let (folders, texts) = Folders::survey(&self.out, &drafts, || Ok(texts))?;
         let (manifest, ()) = self.write((&drafts, &folders), texts, || Ok(()))?;
         let job = self.recorder.describe_job(reads)?;
         let (steps, record) = (self.recorder.steps_file(&job), record(job));

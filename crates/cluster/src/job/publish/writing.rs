@@ -41,7 +41,7 @@ impl DraftWriter<'_> {
         meanwhile: impl FnOnce() -> Result<T>,
     ) -> Result<(Manifest, T)> {
         let routes = match self.out.config.spec.parts {
-            true => routes::to_parts(self.out, drafts, texts)?,
+            true => routes::to_parts(self.out, drafts, &self.folders.part_holders, texts)?,
             false => routes::to_whole(self.out, drafts, &self.folders.further, texts)?,
         };
         let checksums = deliver(self.out, texts, &routes)?;
