@@ -10,6 +10,9 @@ use crate::{Bucket, BucketLayout, Channel, Inbox, Outbox, Staging, Stagings, fil
 
 /// Fewer words than this are handled sooner than threads are started.
 const LEAST_SHARED_WORDS: usize = 1 << 10;
+/// For each word that a member of a crew is handed, it needs so many bytes outside of its buckets: for the messages that it sends, for
+/// those that queue for it, and for the records that wait unpacked.
+const WORKING_BYTES_PER_WORD: usize = 32;
 
 /// Like [`together`](crate::together), for a remainder of work that is [small enough](Team::gatherer) for one node. `produce` also adds this node's
 /// items to a list. One node gets those of all, in no particular order, and what it sends in `finish` arrives in the same step.
@@ -88,7 +91,7 @@ pub fn through_crew<const SHUFFLES: usize, const NUMBERS: usize>(
             |work: &Channel| produce.take().expect("it is called once")(channels, work).map(|it| numbers = it);
         Ok((bundle(&mut once)?, numbers))
     };
-    let mut is_first = true;
+    let mut room = None;
     let mut advance = |channels: &[Channel; SHUFFLES], bundles: &mut dyn Iterator<Item = &[u8]>| {
         for mut bundle in bundles {
             while let Some((len, rest)) = bundle.split_first_chunk() {
@@ -98,7 +101,10 @@ pub fn through_crew<const SHUFFLES: usize, const NUMBERS: usize>(
             }
         }
         staging.finish()?;
-        let is_first = std::mem::take(&mut is_first);
+        let is_first = room.is_none();
+        if is_first {
+            room = Some(team.pool().reserve(WORKING_BYTES_PER_WORD * inbox.words())?);
+        }
         bundle(&mut |work| handle_all(&inbox, work, |bucket, outbox| handle(channels, (bucket, is_first), outbox)))
     };
     if crew.size() == 1 {

@@ -29,6 +29,10 @@ const ALL_QUIET: u64 = LEAST_URGENT_TAG + 3;
 
 /// A frame to each member of a larger crew would take longer than a relayed step.
 const LARGEST_CREW: usize = 48;
+/// In a larger team than that, a round costs so much that each member may take up to so many times as much as a single node would.
+const MOST_OVERLOAD: u64 = 4;
+/// The smallest pool must then be so many times as large as a member's work.
+const POOL_PER_CREW_BYTE: u64 = 256;
 
 /// Sends a message to the node at the given position among those that converse.
 type Sender<'a> = dyn Fn(usize, &[u8]) -> Result<()> + Sync + 'a;
@@ -83,11 +87,14 @@ impl Team {
     }
 
     /// For work of many rounds of which so many bytes are left on all nodes: the nodes that should finish it, if that is faster.
-    /// Each gets no more than a [single one](Team::gatherer) would. Those with the greatest shares take turns.
+    /// Each gets about as much as a [single one](Team::gatherer) would. Those with the greatest shares take turns.
     pub fn crew(&self, bytes: u64) -> Option<Crew> {
-        let each = self.most_gathered_bytes.load(Relaxed) as u64;
-        let size = bytes.div_ceil(each.max(1)).max(1) as usize;
-        (size <= LARGEST_CREW.min(self.size())).then(|| {
+        let usual = self.most_gathered_bytes.load(Relaxed) as u64;
+        let least_pool = self.capacities().iter().map(|it| it.pool_bytes).min().unwrap_or(0);
+        let most = if self.size() > LARGEST_CREW { least_pool / POOL_PER_CREW_BYTE } else { 0 };
+        let largest = LARGEST_CREW.min(self.size());
+        (bytes <= largest as u64 * most.clamp(usual, MOST_OVERLOAD * usual)).then(|| {
+            let size = (bytes.div_ceil(usual.max(1)) as usize).clamp(1, largest);
             let mut ranks = Vec::from_iter(self.shares().all().enumerate());
             ranks.rotate_left(self.steps.begun() as usize * LARGEST_CREW % self.size());
             ranks.sort_by_key(|&(_, share)| Reverse(share));
@@ -168,6 +175,26 @@ impl Talk<'_> {
                 woken_by.take().map_or(Ok(()), |to| post.send(to, ACKNOWLEDGEMENT, &[]))?;
             }
             self.wait()?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Capacity;
+
+    #[test]
+    fn a_crew_grows_with_its_work_and_leaves_out_slow_nodes() {
+        for (nodes, pool_bytes, most) in [(8, 1 << 30, 800), (50, 1 << 30, 19_200), (50, 51_200, 9600), (50, 1, 4800)] {
+            Team::run_in_memory(nodes, 1, |team| {
+                team.set_capacities(vec![Capacity { threads: 1, pool_bytes }; nodes]);
+                team.set_shares(&Vec::from_iter((0..nodes).map(|rank| if rank == 1 { 10 } else { 32 })));
+                team.set_most_gathered_bytes(100);
+                let sizes = [0, 100, 101, most, most + 1].map(|bytes| team.crew(bytes).map(|it| it.size()));
+                assert_eq!(sizes, [Some(1), Some(1), Some(2), Some(nodes.min(LARGEST_CREW)), None]);
+                assert!(!team.crew(700).unwrap().ranks.contains(&1));
+            });
         }
     }
 }
