@@ -395,6 +395,14 @@ impl Script {
         (self.saved, self.is_closed) = (0, false);
     }
 
+    /// Waits for a node that is still running. If it has succeeded and needs no record of that, its command deletes its folder.
+    pub fn await_end_of_command(&mut self, node: Port) {
+        let exit = if self.is_running(node) { Some(self.await_exit(node)) } else { self.exits.remove(&node) };
+        if exit == Some(Ok(())) && self.cluster.records.get(&node).is_none_or(Vec::is_empty) {
+            self.replace_disk(node, Disk::default());
+        }
+    }
+
     /// Ends the script without assembling anything, for a job that has too many nodes to simulate to its end.
     pub fn abandon(self) -> Self {
         assert!(self.exits.is_empty(), "{:?}", self.exits);

@@ -51,9 +51,7 @@ pub fn a_finished_job_is_not_revived_by_a_node_that_missed_its_end() -> Script {
     job.clear_away(&others);
     job.begin_next_job(others);
     job.heal();
-    if job.is_running(away) {
-        let _ = job.await_exit(away);
-    }
+    job.await_end_of_command(away);
     job.begin_next_job([away]);
     job.await_whole_team();
     assert_eq!(job.status().open_streams.len(), 1, "the next job has the closing of the last");
