@@ -94,7 +94,7 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
              fewer --nodes"
         )));
     }
-    let tiles = Tiles::new(team, graph.lay_out(team)?, context.reads.batches)?;
+    let tiles = Tiles::new(team, graph.lay_out(team)?.purged(team, context.options)?, context.reads.batches)?;
     context.enter(0, CONSENSUS);
     let scan = |visit: &(dyn Fn(usize, &_) -> _ + Sync)| {
         context.scan_reads(|_| true, || (), |(), number, batch| visit(number, batch)).map(drop)

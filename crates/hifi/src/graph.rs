@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use thresh_exchange::{Result, Team};
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
-use thresh_rules::hifi::overlaps::{Arc, Container, distinct, irreducible};
+use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
 use thresh_rules::hifi::tiles::Voter;
 use thresh_rules::hifi::{ReadId, Vertex};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, all_to_all, together};
@@ -29,20 +29,21 @@ pub(crate) struct Found {
     pub source: Source,
     /// As it would vote by itself.
     pub voter: Voter,
+    support: u32,
     containers: Vec<Container>,
     arcs: Vec<(Vertex, Arc)>,
 }
 
 impl Record<'_> for Found {
     fn write(&self, out: &mut Vec<Word>) {
-        (Of((self.id, self.weight)), self.source, Of(self.voter)).write(out);
+        (Of((self.id, self.weight)), self.source, Of(self.voter), u64::from(self.support)).write(out);
         write_all(&self.containers, out);
         write_all(&self.arcs, out);
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let (Of((id, weight)), source, Of(voter)) = Record::take(words);
-        Self { id, weight, source, voter, containers: take_all(words), arcs: take_all(words) }
+        let (Of((id, weight)), source, Of(voter), support): (_, _, _, u64) = Record::take(words);
+        Self { id, weight, source, voter, support: support as u32, containers: take_all(words), arcs: take_all(words) }
     }
 }
 
@@ -88,8 +89,9 @@ pub fn overlap(team: &Team, index: Index, watcher: &dyn Watcher) -> Result<Reduc
         let overlaps = read.overlaps(matches);
         let own = (!overlaps.containers.is_empty()).then_some(&read.id);
         overlaps.contained.iter().chain(own).for_each(|&id| contained.insert(id));
-        let (containers, arcs) = (overlaps.containers, overlaps.arcs);
-        Found { id: read.id, weight: read.weight, source, voter: read.voter(None), containers, arcs }.write(out);
+        let Overlaps { support, containers, arcs, .. } = overlaps;
+        Found { id: read.id, weight: read.weight, source, voter: read.voter(None), support, containers, arcs }
+            .write(out);
     })?;
     let (contained, to_homes) = (contained.of_team(team)?, homes.layout(team, WORDS_FOR_READ * summary.reads));
     let ([nodes, arcs], []) = together(team, [to_homes; 2], |[nodes, arcs]| {
@@ -127,12 +129,12 @@ pub fn overlap(team: &Team, index: Index, watcher: &dyn Watcher) -> Result<Reduc
 
 /// Sends a read's weight to its container, or else the read itself and its arcs to their homes.
 fn send_home(read: &Found, contained: &ReadSet, homes: Homes, nodes: &mut Outbox, arcs: &mut Outbox) -> Result<()> {
-    let Found { id, weight, voter, .. } = *read;
+    let Found { id, weight, voter, support, .. } = *read;
     if contained.contains(id) {
         let container = read.container_among(|id| !contained.contains(id)).map(|it| it.vertex.read());
-        return container.map_or(Ok(()), |id| nodes.send(homes.of(id), &Of(Node { id, span: 0, weight })));
+        return container.map_or(Ok(()), |id| nodes.send(homes.of(id), &Of(Node { id, span: 0, weight, support: 0 })));
     }
-    nodes.send(homes.of(id), &Of(Node { id, span: voter.span, weight }))?;
+    nodes.send(homes.of(id), &Of(Node { id, span: voter.span, weight, support }))?;
     let among_nodes = read.arcs.iter().filter(|(_, arc)| !contained.contains(arc.to.read()));
     let mut mirrored = among_nodes.flat_map(|&(from, arc)| [(from, arc), arc.mirrored(from)]);
     mirrored.try_for_each(|arc| arcs.send(homes.of(arc.0.read()), &Of(arc)))
@@ -148,7 +150,7 @@ struct Part {
 }
 
 impl Part {
-    /// A node may come several times, with parts of its weight.
+    /// A node may come several times, with parts of its weight. Only one has its span, and is the last in order.
     fn new(nodes: impl Iterator<Item = Node>, arcs: impl Iterator<Item = (Vertex, Arc)>) -> Self {
         let (mut nodes, mut given, mut arcs) = (Vec::from_iter(nodes), Vec::from_iter(arcs), Vec::new());
         nodes.sort_unstable();

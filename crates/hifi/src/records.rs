@@ -1,5 +1,6 @@
 //! How the values of the rules are written as records.
 
+use thresh_rules::hifi::alleles::{Marker, Share, Site};
 use thresh_rules::hifi::graph::Node;
 use thresh_rules::hifi::overlaps::{Arc, Container};
 use thresh_rules::hifi::seeds::{Counted, Place, Seed};
@@ -123,12 +124,12 @@ impl Flat for Node {
     type Words = [u64; 2];
 
     fn to_words(self) -> [u64; 2] {
-        [join(self.id, self.span), self.weight.into()]
+        [join(self.id, self.span), join(self.weight, self.support)]
     }
 
     fn from_words(words: [u64; 2]) -> Self {
-        let [(id, span), (_, weight)] = words.map(halves);
-        Self { id, span, weight }
+        let [(id, span), (weight, support)] = words.map(halves);
+        Self { id, span, weight, support }
     }
 }
 
@@ -183,6 +184,37 @@ impl Flat for (u32, Seat) {
     fn from_words(words: [u64; 3]) -> Self {
         let [(tile, vertex), (span, position), (from, to)] = words.map(halves);
         (tile, Seat { vertex: Vertex(vertex), span, position: position as i32, needed: [from as i32, to as i32] })
+    }
+}
+
+impl Flat for Share {
+    type Words = [u64; 3];
+
+    fn to_words(self) -> [u64; 3] {
+        let Self { draft, member, vertex, position, unused } = self;
+        [join(draft, member), join(vertex.0, position as u32), join(unused[0].into(), unused[1].into())]
+    }
+
+    fn from_words(words: [u64; 3]) -> Self {
+        let [(draft, member), (vertex, position), (before, after)] = words.map(halves);
+        Self { draft, member, vertex: Vertex(vertex), position: position as i32, unused: [before as u16, after as u16] }
+    }
+}
+
+impl Flat for Marker {
+    type Words = [u64; 3];
+
+    fn to_words(self) -> [u64; 3] {
+        let Site { draft, position, member, tokens, spans } = self.site;
+        let tokens = u32::from(self.is_reversed) << 31 | u32::from(tokens[0]) << 16 | u32::from(tokens[1]);
+        [join(draft, position as u32), join(member, tokens), join(spans[0], spans[1])]
+    }
+
+    fn from_words(words: [u64; 3]) -> Self {
+        let [(draft, position), (member, rest), spans] = words.map(halves);
+        let tokens = [(rest << 1 >> 17) as u16, rest as u16];
+        let site = Site { draft, position: position as i32, member, tokens, spans: spans.into() };
+        Self { site, is_reversed: rest >> 31 == 1 }
     }
 }
 

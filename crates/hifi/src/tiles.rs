@@ -97,15 +97,19 @@ impl Tiles {
     /// Divides the drafts. The reads are saved in so many batches.
     pub fn new(team: &Team, Layout { drafts, reads, memory }: Layout, batches: usize) -> Result<Self> {
         let Overlapped { summary, homes, reads, found } = reads;
-        let members = ReadSet::new(summary.ids);
+        let members = [summary.ids; 2].map(ReadSet::new);
         let counts = team.map(drafts.iter().collect(), |draft| {
-            draft.members.iter().for_each(|member| members.insert(member.entry.to.read()));
+            draft
+                .members
+                .iter()
+                .for_each(|member| members[usize::from(draft.is_alternate)].insert(member.entry.to.read()));
             Ok(draft.tiles().count() as u32)
         })?;
         let own =
             [counts.iter().map(|&count| u64::from(count)).sum(), drafts.iter().map(|it| it.span().max(0) as u64).sum()];
-        let ([count, span], members) =
-            (team.all_reduce(own, |a: [u64; 2], b| [a[0] + b[0], a[1] + b[1]])?, members.of_team(team)?);
+        let [count, span] = team.all_reduce(own, |a: [u64; 2], b| [a[0] + b[0], a[1] + b[1]])?;
+        let [of_contigs, of_alternates] = members;
+        let members = [of_contigs.of_team(team)?, of_alternates.of_team(team)?];
         let buckets = count.min(summary.reads / BUCKET_READS + 1).div_ceil(team.size() as u64) as usize;
         let layout = BucketLayout::with_buckets(team, buckets).with_volume(team, WORDS_FOR_READ * summary.reads);
         let (owners, to_homes) = (Owners { layout, nodes: team.size() as u32 }, homes.layout(team, 8 * summary.reads));
@@ -190,11 +194,11 @@ fn send_tiles(
     Ok(())
 }
 
-/// Sends each of some reads to the home of the member that it is, or that contains it.
-fn send_voters(found: &[Word], members: &ReadSet, homes: Homes, outbox: &mut Outbox) -> Result<()> {
+/// Sends each of some reads to the home of the member that it is, or that contains it. The members of contigs come first.
+fn send_voters(found: &[Word], members: &[ReadSet; 2], homes: Homes, outbox: &mut Outbox) -> Result<()> {
     for read in Found::read_all(found) {
-        let own = members.contains(read.id).then_some(read.voter.container);
-        if let Some(container) = read.container_among(|id| members.contains(id)).or(own) {
+        let own = members.iter().any(|it| it.contains(read.id)).then_some(read.voter.container);
+        if let Some(container) = members.iter().find_map(|it| read.container_among(|id| it.contains(id))).or(own) {
             let voter: SentVoter = (Of((read.id, read.weight)), read.source, Of(Voter { container, ..read.voter }));
             outbox.send(homes.of(container.vertex.read()), &voter)?;
         }

@@ -8,9 +8,11 @@ use thresh_dna::Spectrum;
 use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::format::{GFA_HEADER, Names};
+use thresh_rules::hifi::alleles::{Allele, sightings};
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
+use thresh_rules::hifi::purge::{purged, seeks_alleles};
 use thresh_rules::hifi::seeds::{Counted, GREATEST_COUNT, Place, seeds};
 use thresh_rules::hifi::spell::{Piece, Vote};
 use thresh_rules::hifi::tiles::Voter;
@@ -48,7 +50,11 @@ pub(crate) fn assemble(batches: &[Batch], options: &Options) -> Result<Assembly,
         reads = corrected.into_iter().filter(|(_, read)| read.is_usable()).collect();
     }
     let overlaps = Index::new(&reads, hifi::OVERLAPPING).map(|read, matches, _| read.overlaps(matches));
-    let drafts = string_graph(&reads, &overlaps).lay_out();
+    let mut drafts = string_graph(&reads, &overlaps).lay_out();
+    if seeks_alleles(options) {
+        let alleles = alleles(&drafts, &reads);
+        drafts = purged(drafts, alleles, options);
+    }
     let sequences = spell(&drafts, &reads, &overlaps, &given, options).in_order();
     let (mut figures, mut gfa) = (Figures::default(), GFA_HEADER.to_vec());
     for (name, contig) in (0..).zip(&sequences.contigs) {
@@ -148,7 +154,17 @@ fn container_among(overlaps: &Overlaps, is_among: impl Fn(ReadId) -> bool) -> Op
 }
 
 fn string_graph(reads: &Reads, overlaps: &BTreeMap<ReadId, Overlaps>) -> Graph {
-    let node = |read: &Read| (read.id, Node { id: read.id, span: hifi::span(&read.tokens), weight: read.weight });
+    let node = |read: &Read| {
+        (
+            read.id,
+            Node {
+                id: read.id,
+                span: hifi::span(&read.tokens),
+                weight: read.weight,
+                support: overlaps[&read.id].support,
+            },
+        )
+    };
     let mut nodes = BTreeMap::from_iter(reads.values().filter(|it| overlaps[&it.id].containers.is_empty()).map(node));
     overlaps.values().flat_map(|it| &it.contained).for_each(|id| _ = nodes.remove(id));
     let mut arcs = BTreeMap::<Vertex, Vec<Arc>>::new();
@@ -172,6 +188,17 @@ fn string_graph(reads: &Reads, overlaps: &BTreeMap<ReadId, Overlaps>) -> Graph {
     Graph::new(nodes.values().copied().collect(), needed.collect())
 }
 
+fn alleles(drafts: &[Draft], reads: &Reads) -> Vec<Allele> {
+    let (mut places, mut sections) = (HashMap::<u64, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
+    for share in (0..).zip(drafts).flat_map(|(number, draft)| draft.shares(number)) {
+        for (key, marker) in share.markers(&reads[&share.vertex.read()].tokens) {
+            places.entry(key).or_default().push(marker);
+        }
+    }
+    places.values().flat_map(|it| sightings(it)).for_each(|it| sections.entry(it.0.section()).or_default().push(it));
+    sections.values().filter_map(|it| Allele::of_section(it)).collect()
+}
+
 fn spell(
     drafts: &[Draft],
     reads: &Reads,
@@ -179,11 +206,15 @@ fn spell(
     given: &[Given],
     options: &Options,
 ) -> Sequences {
-    let members = HashSet::<ReadId>::from_iter(drafts.iter().flat_map(|it| &it.members).map(|it| it.entry.to.read()));
+    let members = [false, true].map(|is_alternate| {
+        let drafts = drafts.iter().filter(|it| it.is_alternate == is_alternate);
+        HashSet::<ReadId>::from_iter(drafts.flat_map(|it| &it.members).map(|it| it.entry.to.read()))
+    });
     let mut voters = HashMap::<ReadId, Vec<(&Read, Voter)>>::new();
     for read in reads.values() {
-        let container = container_among(&overlaps[&read.id], |id| members.contains(&id));
-        if container.is_some() || members.contains(&read.id) {
+        let container =
+            members.iter().find_map(|members| container_among(&overlaps[&read.id], |id| members.contains(&id)));
+        if container.is_some() || members.iter().any(|members| members.contains(&read.id)) {
             let voter = read.voter(container);
             voters.entry(voter.container.vertex.read()).or_default().push((read, voter));
         }

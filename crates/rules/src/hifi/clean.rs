@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Vertex;
 use super::graph::Graph;
+use super::overlaps::Arc;
 
 /// A dead end of so many reads is a tip.
 const TIP_READS: usize = 4;
@@ -12,13 +13,31 @@ const BUBBLE_READS: [usize; 2] = [30, 5000];
 /// A dead end of this weight is no part of a bubble unless the other ways do part and meet again.
 const HEAVY_END: u64 = 30;
 
+/// Two ways have the same length if they differ by no more compressed bases than this.
+const ALIKE_SPANS: u64 = 20;
+/// A bridge has at most so many reads.
+const BRIDGE_READS: usize = 3;
+
 /// The best way found so far from a bubble's source to a vertex.
 #[derive(Clone, Copy)]
 struct Way {
     /// The arcs into the vertex that have yet to be followed.
     missing: usize,
+    /// The least support of the reads between the two.
+    support: u32,
     weight: u64,
+    /// The compressed bases from the end of the source to that of the vertex.
+    span: i64,
     from: Vertex,
+}
+
+impl Way {
+    /// Ways of one length are alleles, or one has an error that recurs. Their weights say little, since the reads that both contain
+    /// count for either. Of other ways, the one that passes over a copy of a repeat has more support, but less weight.
+    fn is_better_than(self, other: Self) -> bool {
+        let are_alike = self.span.abs_diff(other.span) <= ALIKE_SPANS;
+        if are_alike { (self.support, self.weight) > (other.support, other.weight) } else { self.weight > other.weight }
+    }
 }
 
 impl Graph {
@@ -29,6 +48,9 @@ impl Graph {
             self.unlink_all(|graph, from, arc| {
                 [from, arc.to.flipped()].iter().all(|&end| graph.is_beaten(end, arc.overlap, percent))
             });
+            self.tidy(small);
+        }
+        while self.remove_bridges() {
             self.tidy(small);
         }
         self.open_loops();
@@ -66,7 +88,43 @@ impl Graph {
         has_changed
     }
 
-    /// Keeps the heaviest way through each bubble. Says whether there were any.
+    /// Removes the short paths that the reads on both sides have a better way past, the lightest first. Says whether there were any.
+    ///
+    /// Such a *bridge* is a chimera, or a read of one copy of a repeat that was corrected to another where an error hid its variant.
+    fn remove_bridges(&mut self) -> bool {
+        let path = |graph: &Self, start| Vec::from_iter(graph.walk(start).take(BRIDGE_READS + 1));
+        let follows_fork =
+            |&it: &Vertex| self.arcs(it.flipped()).iter().any(|back| self.arcs(back.to.flipped()).len() > 1);
+        let mut starts =
+            Vec::from_iter(self.vertices().filter(follows_fork).map(|it| (self.weight(&path(self, it)), it)));
+        starts.sort_unstable();
+        let mut has_changed = false;
+        for (_, start) in starts {
+            let path = path(self, start);
+            if path.len() <= BRIDGE_READS && self.is_bypassed(&path) {
+                path.into_iter().for_each(|vertex| self.remove(vertex));
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+
+    /// Whether every neighbour of a path has another arc, and those have far more support, or longer overlaps than its shortest.
+    fn is_bypassed(&self, path: &[Vertex]) -> bool {
+        let ends = [path[0].flipped(), path[path.len() - 1]];
+        let rivals = |end: Vertex| {
+            let rival = move |arc: &Arc| self.arcs(arc.to.flipped()).iter().find(|it| it.to != end.flipped());
+            self.arcs(end).iter().map(rival)
+        };
+        let Some(rivals) = ends.into_iter().flat_map(rivals).collect::<Option<Vec<_>>>() else { return false };
+        let overlap = ends.iter().map(|&end| self.arcs(end).first().map_or(0, |arc| arc.overlap)).min().unwrap_or(0);
+        let support = path.iter().map(|&it| self.node(it).support).min().unwrap_or(0);
+        overlap > 0
+            && (rivals.iter().all(|it| it.overlap > overlap)
+                || rivals.iter().all(|it| self.node(it.to).support > 2 * support + 1))
+    }
+
+    /// Keeps the best way through each bubble. Says whether there were any.
     fn pop_bubbles(&mut self, most_reads: usize) -> bool {
         let mut has_changed = false;
         for source in self.vertices() {
@@ -89,21 +147,23 @@ impl Graph {
 
     /// Where all walks from a fork meet again, but for those that end, and the best way to each vertex before that.
     fn bubble(&self, source: Vertex, most_reads: usize) -> Option<(Vertex, BTreeMap<Vertex, Way>)> {
-        let mut ways = BTreeMap::from([(source, Way { missing: 0, weight: 0, from: source })]);
+        let mut ways =
+            BTreeMap::from([(source, Way { missing: 0, support: u32::MAX, weight: 0, span: 0, from: source })]);
         let (mut ready, mut waiting, mut heaviest_end) = (VecDeque::from([source]), 0, 0);
         loop {
             let from = ready.pop_front().filter(|_| ways.len() <= most_reads)?;
-            for to in self.arcs(from).iter().map(|arc| arc.to) {
+            for &Arc { to, overlap, .. } in self.arcs(from) {
                 if to == source || ways.contains_key(&to.flipped()) {
                     return None;
                 }
-                let weight = ways[&from].weight + u64::from(self.node(to).weight);
+                let (Way { support, weight, span, .. }, node) = (ways[&from], self.node(to));
+                let support = if from == source { support } else { support.min(self.node(from).support) };
+                let (weight, span) =
+                    (weight + u64::from(node.weight), span + i64::from(node.span) - i64::from(overlap));
+                let new = Way { missing: self.entries(to), support, weight, span, from };
                 waiting += usize::from(!ways.contains_key(&to));
-                let way = ways.entry(to).or_insert(Way { missing: self.entries(to), weight, from });
-                *way = Way {
-                    missing: way.missing - 1,
-                    ..if weight > way.weight { Way { weight, from, ..*way } } else { *way }
-                };
+                let way = ways.entry(to).or_insert(new);
+                *way = Way { missing: way.missing - 1, ..if new.is_better_than(*way) { new } else { *way } };
                 if way.missing == 0 {
                     waiting -= 1;
                     match self.arcs(to) {
@@ -119,19 +179,20 @@ impl Graph {
         }
     }
 
-    /// The weight of a path, and the compressed bases by which its reads advance.
-    fn size(&self, path: &[Vertex]) -> [u128; 2] {
-        let advance =
-            |&it: &Vertex| self.node(it).span.saturating_sub(self.arcs(it).first().map_or(0, |arc| arc.overlap));
-        [self.weight(path).into(), path.iter().map(advance).map(u128::from).sum()]
+    /// The weight of some paths, and the compressed bases by which their reads advance.
+    pub(super) fn size<'a>(&self, paths: impl IntoIterator<Item = &'a Vec<Vertex>>) -> [u128; 2] {
+        paths.into_iter().flatten().fold([0; 2], |[weight, span], &vertex| {
+            let (node, overlap) = (self.node(vertex), self.arcs(vertex).first().map_or(0, |arc| arc.overlap));
+            [weight + u128::from(node.weight), span + u128::from(node.span.saturating_sub(overlap))]
+        })
     }
 
     /// Opens each loop that is no deeper than the genome, so that it is passed once.
     fn open_loops(&mut self) {
         let unitigs = self.unitigs();
-        let genome = unitigs.iter().map(|path| self.size(path)).fold([0; 2], |a, b| [a[0] + b[0], a[1] + b[1]]);
+        let genome = self.size(&unitigs);
         let is_single_loop = |path: &&Vec<Vertex>| {
-            let (first, last, [weight, len]) = (path[0], path[path.len() - 1], self.size(path));
+            let (first, last, [weight, len]) = (path[0], path[path.len() - 1], self.size([*path]));
             let is_loop = self.arcs(last).len() == 2 && self.entries(first) == 2 && self.arc(last, first).is_some();
             path.len() > TIP_READS && is_loop && 10 * weight * genome[1] <= 14 * genome[0] * len
         };

@@ -1,24 +1,46 @@
 //! The consensus of the bases that some reads have between the same two cuts.
 
-/// The item that more than half are equal to.
+use crate::long_reads::polished;
+
+/// So many reads vote on a telomere up to its end.
+const FEWEST_IN_TELOMERE: usize = 3;
+
+/// The spelling that more than half are equal to.
 fn majority<'a>(spellings: &[&'a [u8]]) -> Option<&'a [u8]> {
     let is_most = |one: &&[u8]| 2 * spellings.iter().filter(|other| *other == one).count() > spellings.len();
     spellings.iter().copied().take(spellings.len().div_ceil(2)).find(is_most)
 }
 
-/// Appends the consensus of at least one spelling. It is the commonest if that has a majority. Otherwise each run of one base gets
-/// its median length among the spellings that have the commonest runs.
+/// Gives each run of one base its median length, if most spellings have the same runs.
+fn median_runs(spellings: &[&[u8]]) -> Option<Vec<u8>> {
+    let runs = Vec::from_iter(spellings.iter().map(|bases| Vec::from_iter(bases.chunk_by(|a, b| a == b))));
+    let compressed = Vec::from_iter(runs.iter().map(|runs| Vec::from_iter(runs.iter().map(|run| run[0]))));
+    let model = majority(&Vec::from_iter(compressed.iter().map(Vec::as_slice)))?;
+    let voters = Vec::from_iter(runs.iter().zip(&compressed).filter(|it| it.1 == model).map(|it| it.0));
+    let (mut lens, mut bases) = (Vec::new(), Vec::new());
+    for (at, &base) in model.iter().enumerate() {
+        lens.clear();
+        lens.extend(voters.iter().map(|runs| runs[at].len()));
+        bases.extend(std::iter::repeat_n(base, *lens.select_nth_unstable(voters.len() / 2).1));
+    }
+    Some(bases)
+}
+
+/// Appends the consensus of at least one spelling. Only those of a long array of a short unit have to be aligned for that.
 pub(super) fn consensus(spellings: &[&[u8]], out: &mut Vec<u8>) {
     if let Some(most) = majority(spellings) {
         return out.extend_from_slice(most);
     }
-    let runs = Vec::from_iter(spellings.iter().map(|bases| Vec::from_iter(bases.chunk_by(|a, b| a == b))));
-    let is_alike = |a: &[&[u8]], b: &[&[u8]]| a.len() == b.len() && a.iter().zip(b).all(|(a, b)| a[0] == b[0]);
-    let model = runs.iter().max_by_key(|a| runs.iter().filter(|b| is_alike(a, b)).count()).expect("there is one");
-    let voters = Vec::from_iter(runs.iter().filter(|other| is_alike(model, other)));
-    for (at, run) in model.iter().enumerate() {
-        let mut lens = Vec::from_iter(voters.iter().map(|runs| runs[at].len()));
-        lens.sort_unstable();
-        out.extend(std::iter::repeat_n(run[0], lens[lens.len() / 2]));
-    }
+    out.extend(median_runs(spellings).unwrap_or_else(|| {
+        let mut by_len = spellings.to_vec();
+        by_len.sort_unstable_by_key(|bases| (bases.len(), *bases));
+        polished(by_len[by_len.len() / 2], spellings)
+    }));
+}
+
+/// The consensus of some spellings that begin at the same place and end anywhere, as far as a few of them go.
+pub(super) fn of_open_ended(mut spellings: Vec<Vec<u8>>) -> Vec<u8> {
+    spellings.sort_unstable_by(|a, b| (b.len(), b).cmp(&(a.len(), a)));
+    let draft = spellings.get(FEWEST_IN_TELOMERE - 1).or(spellings.last());
+    draft.map_or(Vec::new(), |draft| polished(draft, &Vec::from_iter(spellings.iter().map(Vec::as_slice))))
 }

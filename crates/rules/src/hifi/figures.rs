@@ -25,7 +25,8 @@ pub struct Figures {
     pub with_telomeres: [u64; 3],
 }
 
-fn begins_with_telomere(bases: &[u8]) -> bool {
+pub(super) fn begins_with_telomere(bases: &[u8]) -> bool {
+    let bases = &bases[..bases.len().min(END_BASES)];
     let in_array =
         |unit: &[u8]| bases.windows(2 * unit.len()).filter(|two| two.chunks(unit.len()).all(|it| it == unit)).count();
     TELOMERE_UNITS.iter().any(|unit| in_array(unit) * unit.len() >= LEAST_TELOMERE_BASES)

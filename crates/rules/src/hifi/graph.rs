@@ -15,6 +15,8 @@ pub struct Node {
     pub span: u32,
     /// The sum of its own [weight](super::Read::weight) and of those of the reads that it contains.
     pub weight: u32,
+    /// As in its [`Overlaps`](super::overlaps::Overlaps).
+    pub support: u32,
 }
 
 /// The graph. Each arc has its mirror image on the other strand.

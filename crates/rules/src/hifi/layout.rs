@@ -1,6 +1,7 @@
 //! Lays the reads of the cleaned graph out as drafts of contigs.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use super::Vertex;
 use super::graph::Graph;
@@ -44,6 +45,21 @@ impl Draft {
     pub fn span(&self) -> i64 {
         self.members.iter().map(|it| i64::from(it.span) - i64::from(it.entry.overlap)).sum()
     }
+
+    /// Some of its members, as they would be by themselves on either strand.
+    pub(super) fn part(&self, range: Range<usize>, reverse: bool) -> Vec<Member> {
+        let mut part = self.members[range].to_vec();
+        let mut entry = Arc::default();
+        if reverse {
+            part.reverse();
+            for member in &mut part {
+                let mirrored = member.entry.mirrored(Vertex::default()).1;
+                (member.entry, entry) = (Arc { to: member.entry.to.flipped(), ..entry }, mirrored);
+            }
+        }
+        part[0].entry = Arc { to: part[0].entry.to, ..Arc::default() };
+        part
+    }
 }
 
 impl Graph {
@@ -59,15 +75,19 @@ impl Graph {
 
     fn drafts(&self, is_alternate: bool) -> Vec<Draft> {
         let is_kept = |path: &Vec<Vertex>| self.weight(path) >= LEAST_WEIGHT && (path.len() > 1 || !is_alternate);
-        let paths = self.unitigs().into_iter().filter(is_kept);
-        let mut drafts = Vec::from_iter(paths.map(|path| self.draft(&path, is_alternate)));
+        let mut unitigs = self.unitigs();
+        let circles = self.take_circles(&mut unitigs).into_iter().map(|path| self.draft(&path, true, is_alternate));
+        let is_closed = |path: &[Vertex]| self.arcs(path[path.len() - 1]).len() == 1 && self.entries(path[0]) == 1;
+        let others = unitigs.into_iter().filter(is_kept).map(|path| self.draft(&path, is_closed(&path), is_alternate));
+        let mut drafts = Vec::from_iter(circles.chain(others));
         drafts.sort_by_cached_key(|draft| Reverse(draft.span()));
         drafts
     }
 
-    fn draft(&self, path: &[Vertex], is_alternate: bool) -> Draft {
+    /// A path that `may_close` is a circle if its last read leads to its first.
+    fn draft(&self, path: &[Vertex], may_close: bool, is_alternate: bool) -> Draft {
         let (first, last) = (path[0], path[path.len() - 1]);
-        let closing = self.arc(last, first).filter(|_| self.arcs(last).len() == 1 && self.entries(first) == 1);
+        let closing = self.arc(last, first).filter(|_| may_close);
         let entries = path.windows(2).map(|two| self.arc(two[0], two[1]).expect("it is a path"));
         let member = |arc: Arc| {
             let node = self.node(arc.to);

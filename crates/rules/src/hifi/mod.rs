@@ -8,11 +8,14 @@
 //!    errors, and expose chimeras. Steps 2 and 3 are done once for each of the [`ROUNDS`].
 //! 4. **Overlap** ([`overlaps`]). Step 2 is done once more. The matches without a conflict make a string [`graph`].
 //! 5. **Lay out** ([`layout`]). The graph is cleaned, and its paths are the *drafts* of the contigs and the alternates.
-//! 6. **Spell** ([`spell`]). A draft is divided into [`tiles`], and the uncorrected reads of each vote on its bases.
+//! 6. **Purge** ([`purge`]). Where a draft has the [`alleles`] of a longer one, it becomes an alternate.
+//! 7. **Spell** ([`spell`]). A draft is divided into [`tiles`], and the uncorrected reads of each vote on its bases.
 //!
-//! Each step but the fifth is a function of one read, one seed, one read with its partners, or one tile.
+//! Laying out and purging see the whole graph. All else is a function of one read, one seed, one read with its partners, or one tile.
 
+pub mod alleles;
 mod bases;
+mod circles;
 mod clean;
 mod compare;
 mod consensus;
@@ -21,6 +24,7 @@ mod figures;
 pub mod graph;
 pub mod layout;
 pub mod overlaps;
+pub mod purge;
 pub mod seeds;
 pub mod spell;
 mod survey;

@@ -11,6 +11,8 @@ const LEAST_OVERLAP: u32 = 700;
 const MOST_CONTAINERS: usize = 6;
 /// An end of a read keeps so many arcs, which bounds the size of the graph. One that has more ends a contig in any case.
 pub const MOST_ARCS: usize = 8;
+/// A match reaches across a cut if it has so many tokens on each side.
+const REACH: u32 = 2;
 /// Two ways to the same read are the same if their lengths differ by less than this.
 const FUZZ: i64 = 1000;
 
@@ -48,6 +50,8 @@ pub struct Container {
 pub struct Overlaps {
     /// The longest reads that contain it, the longest first.
     pub containers: Vec<Container>,
+    /// The fewest reads that agree with it across any cut but the outermost. Few do at an error that correction has left.
+    pub support: u32,
     /// The reads that it contains.
     pub contained: Vec<ReadId>,
     /// The arcs from either of its strands, unless it is contained.
@@ -90,12 +94,26 @@ fn arc([first, second]: [&[Token]; 2], [at, there]: [usize; 2], to: Vertex) -> A
     Arc { to, overlap, after: (first.len() - at) as u16, before: there as u16 }
 }
 
+/// The fewest of some matches that reach across any part of a read with so many tokens.
+fn support(len: usize, matches: &[&Match]) -> u32 {
+    let mut steps = vec![0_i32; len];
+    for &[first, last] in matches.iter().map(|it| &it.own).filter(|[first, last]| last - first > 2 * REACH) {
+        steps[(first + REACH) as usize] += 1;
+        steps[(last - REACH) as usize] -= 1;
+    }
+    let across = steps.into_iter().scan(0, |sum, step| Some(*sum + step).inspect(|&next| *sum = next));
+    let outermost = 3 * REACH as usize;
+    across.take(len.saturating_sub(outermost)).skip(outermost).min().unwrap_or(0) as u32
+}
+
 impl Read {
     /// Finds the overlaps among its matches.
     pub fn overlaps(&self, matches: &[Match]) -> Overlaps {
         let (own, vertex, len) = (&self.tokens[..], Vertex::new(self.id, false), span(&self.tokens));
         let (mut found, mut containers, mut dovetails) = (Overlaps::default(), Vec::new(), Vec::new());
-        for it in matches.iter().filter(|it| !it.has_conflict(own)) {
+        let agreeing = Vec::from_iter(matches.iter().filter(|it| !it.has_conflict(own)));
+        found.support = support(own.len(), &agreeing);
+        for it in agreeing {
             let (hangs, other_len) = (it.hangs(own).map(|two| two.map(span)), span(it.tokens));
             if (len - hangs[0][0] - hangs[1][0]).min(other_len - hangs[0][1] - hangs[1][1]) < LEAST_OVERLAP {
                 continue;

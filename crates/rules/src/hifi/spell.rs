@@ -7,9 +7,11 @@
 use std::ops::Range;
 
 use super::compare::Match;
-use super::consensus::consensus;
+use super::consensus::{consensus, of_open_ended};
+use super::figures::begins_with_telomere;
 use super::tiles::{Ballot, Tile};
 use super::{Bases, Cut, Cutter, ReadId, Token, Vertex, flipped, span};
+use crate::long_reads::reverse_complement;
 
 /// A read is looked for so many compressed bases from where it is expected.
 const SLACK: i64 = 600;
@@ -17,6 +19,8 @@ const SLACK: i64 = 600;
 const MOST_TRIES: usize = 4;
 /// So many reads vote on a stretch.
 const MOST_VOTES: usize = 31;
+/// A contig ends where fewer reads than this go on, since they could not outvote their errors.
+const FEWEST_AT_END: u32 = 3;
 /// Stands for a cut that a read lacks.
 const UNKNOWN: u32 = u32::MAX;
 
@@ -47,8 +51,6 @@ struct Placed<'a> {
     vote: Vote<'a>,
     first: usize,
     cuts: Vec<u32>,
-    /// Whether the first and the last of those are the outermost cuts of the read itself.
-    is_whole: [bool; 2],
 }
 
 impl<'a> Placed<'a> {
@@ -83,7 +85,7 @@ impl<'a> Placed<'a> {
         for [at, there, len] in best.runs().map(|run| run.map(|it| it as usize)) {
             known[there - first..][..=len].copy_from_slice(&cuts[at..][..=len]);
         }
-        Some(Self { vote, first, cuts: known, is_whole: [best.own[0] == 0, best.own[1] as usize + 1 == own.len()] })
+        Some(Self { vote, first, cuts: known })
     }
 
     fn passed(&self) -> Range<usize> {
@@ -100,11 +102,13 @@ impl<'a> Placed<'a> {
         Some(from.min(to)..from.max(to))
     }
 
-    /// Its bases beyond a cut on one side, if they hold no further cut. A telomere has none.
-    fn overhang(&self, cut: usize, side: usize) -> Option<Range<usize>> {
-        let is_outermost = self.is_whole[side] && cut == [self.first, self.passed().end - 1][side];
-        let at = self.base_at(cut).filter(|_| is_outermost)?;
-        Some(if (side == 1) != self.vote.ballot.is_reversed { at..self.vote.bases.len } else { 0..at })
+    /// Its bases beyond a cut, on one side of the tile, if they end in a telomere, which has no cuts of its own. They run outwards.
+    fn telomere(&self, cut: usize, side: usize) -> Option<Vec<u8>> {
+        let (at, len, is_at_read_end) =
+            (self.base_at(cut)?, self.vote.bases.len, (side == 1) != self.vote.ballot.is_reversed);
+        let mut bases = Vec::new();
+        self.vote.bases.unpack(if is_at_read_end { at..len } else { 0..at }, is_at_read_end, &mut bases);
+        begins_with_telomere(&bases).then(|| reverse_complement(&bases))
     }
 
     fn unpack(&self, range: Range<usize>, out: &mut Vec<u8>) {
@@ -112,14 +116,18 @@ impl<'a> Placed<'a> {
     }
 }
 
-/// The firm cuts from `start` to `end`. Those two count as firm if any read has them.
-fn firm_cuts(reads: &[Placed], tokens: usize, [start, end]: [usize; 2]) -> Vec<usize> {
+/// The firm cuts from `start` to `end`. Those two count as firm if any read has them, unless the contig ends there. It then ends where
+/// enough reads still vote.
+fn firm_cuts(reads: &[Placed], tokens: usize, [start, end]: [usize; 2], is_terminal: [bool; 2]) -> Vec<usize> {
     let (mut passing, mut having) = (vec![0_u32; tokens + 1], vec![0_u32; tokens + 1]);
     for read in reads {
         passing[read.passed()].iter_mut().for_each(|count| *count += 1);
         having[read.passed()].iter_mut().zip(&read.cuts).for_each(|(count, &at)| *count += u32::from(at != UNKNOWN));
     }
-    (start..=end).filter(|&cut| 2 * having[cut] > if cut == start || cut == end { 0 } else { passing[cut] }).collect()
+    let is_sure = |&cut: &usize| having[cut] >= FEWEST_AT_END;
+    let first = if is_terminal[0] { (start..=end).find(is_sure).unwrap_or(end) } else { start };
+    let last = if is_terminal[1] { (first..=end).rfind(is_sure).unwrap_or(first) } else { end };
+    (first..=last).filter(|&cut| 2 * having[cut] > if cut == first || cut == last { 0 } else { passing[cut] }).collect()
 }
 
 impl Tile {
@@ -137,21 +145,21 @@ impl Tile {
         let place = |&vote: &Vote<'a>| Placed::new(vote, cutter.cut(vote.bases), &tokens, &positions);
         let mut reads = Vec::from_iter(votes.iter().filter_map(place));
         reads.sort_unstable_by_key(|read| (read.first, read.vote.id, read.vote.ballot));
-        let firm = firm_cuts(&reads, tokens.len(), [start, end]);
+        let firm = firm_cuts(&reads, tokens.len(), [start, end], self.is_terminal);
         let mut pieces = vec![Piece::default()];
         if firm.first() != Some(&start) && !self.is_terminal[0] {
             pieces.push(Piece::default());
         }
-        let add_overhang = |piece: &mut Piece, side: usize, cut: Option<&usize>| {
-            let hanging = reads.iter().filter_map(|read| Some((read, read.overhang(*cut?, side)?)));
-            if let Some((read, range)) = hanging.max_by_key(|it| it.1.len()).filter(|_| self.is_terminal[side]) {
-                piece.read_bases += range.len() as u64;
-                read.unpack(range, &mut piece.bases);
-            }
+        let add_telomere = |piece: &mut Piece, side: usize, cut: Option<&usize>| {
+            let ending = reads.iter().filter(|_| self.is_terminal[side]).filter_map(|read| read.telomere(*cut?, side));
+            let ending = Vec::from_iter(ending);
+            piece.read_bases += ending.iter().map(|bases| bases.len() as u64).sum::<u64>();
+            let outwards = of_open_ended(ending);
+            piece.bases.extend(if side == 0 { reverse_complement(&outwards) } else { outwards });
         };
-        add_overhang(&mut pieces[0], 0, firm.first());
+        add_telomere(&mut pieces[0], 0, firm.first());
         spell_between(&firm, &reads, &mut pieces);
-        add_overhang(pieces.last_mut().expect("there is a first"), 1, firm.last());
+        add_telomere(pieces.last_mut().expect("there is a first"), 1, firm.last());
         if firm.last() != Some(&end) && !self.is_terminal[1] {
             pieces.push(Piece::default());
         }

@@ -40,6 +40,7 @@ mod votes;
 
 pub use self::given::LongReads;
 pub use self::survey::{Survey, Unused};
+pub(crate) use self::votes::polished;
 use crate::pairs::PairRules;
 use crate::{Coverage, Haplotypes, Options};
 

@@ -67,6 +67,21 @@ pub(super) fn tally<'a>(len: usize, versions: &[Aligned<'a>]) -> (Vec<u16>, Vec<
     (depths, sites)
 }
 
+/// A draft after two rounds of voting by some versions, which all begin where it does.
+pub(crate) fn polished(draft: &[u8], versions: &[&[u8]]) -> Vec<u8> {
+    /// Only what lies between matching bases is voted on, so these are put at both ends.
+    const FLANK: [u8; 12] = [0, 1, 2, 3, 1, 0, 3, 2, 0, 2, 1, 3];
+    let flanked = |bases: &[u8]| [&FLANK, bases, &FLANK].concat();
+    let (mut draft, versions) = (flanked(draft), Vec::from_iter(versions.iter().map(|bases| flanked(bases))));
+    for _ in 0..2 {
+        let aligned = Vec::from_iter(versions.iter().map(|bases| Aligned::through(&draft, bases, [0, 0], 1)));
+        for site in tally(draft.len(), &aligned).1.iter().rev().filter(|site| site.for_rival > site.for_draft) {
+            draft.splice(site.range.clone(), site.rival.iter().copied());
+        }
+    }
+    draft[FLANK.len()..draft.len().saturating_sub(FLANK.len()).max(FLANK.len())].to_vec()
+}
+
 /// Counts how often a read stands alone against many others within some bases of the draft, and the bases at which it could have.
 /// An allele seldom does, so these are its errors.
 pub(super) fn lone_votes(within: Range<usize>, mut reads: Vec<Aligned>) -> [u64; 2] {

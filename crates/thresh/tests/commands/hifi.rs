@@ -34,6 +34,35 @@ fn an_inbred_hexaploid_becomes_its_chromosomes_and_is_reported() {
 }
 
 #[test]
+fn one_haplotype_is_in_the_contigs_and_the_other_in_the_alternates() {
+    for heterozygosity in [0.001, 0.01] {
+        let sandbox = plant(&format!(
+            "--genome-size 1500k --heterozygosity {heterozygosity} --long-reads hifi --long-coverage 36"
+        ));
+        sandbox.run("assemble -t 3 --nodes 3 -o out long.fq");
+        let (run, score) = (sandbox.json("out/run.json"), score(&sandbox));
+        let share = |field: &str| run[field].as_f64().unwrap() / 1.5e6;
+        println!("{score}, {} of alternates", share("alternate_bases"));
+        assert!(score.covered_bases as f64 > 1.47e6 && share("contig_bases") < 1.02 && share("alternate_bases") > 0.8);
+        sandbox.run("assemble -t 3 --haplotypes keep -o both long.fq");
+        assert!(sandbox.json("both/run.json")["contig_bases"].as_f64() > Some(2.7e6));
+    }
+}
+
+#[test]
+fn deep_organelles_are_one_circle_each_and_telomeres_are_counted() {
+    let sandbox = Sandbox::new();
+    sandbox.run("simulate -t 2 -o . --profile cereal --ploidy 1 --genome-size 2M --organelles 0.3 --coverage 0 --long-reads hifi --long-coverage 25");
+    sandbox.run("assemble -t 4 --nodes 2 -o out long.fq");
+    sandbox.run("reference -t 4 -o expected long.fq");
+    sandbox.assert_same("out", "expected", "a cereal");
+    let (table, hifi) = (sandbox.read("out/contigs.tsv"), &sandbox.json("out/run.json")["hifi"]);
+    assert_eq!((table.matches("organelle").count(), table.matches("yes\torganelle").count()), (2, 2), "{table}");
+    let count = |field: &str| hifi[field].as_u64().unwrap();
+    assert_eq!(count("contigs_with_one_telomere") + 2 * count("contigs_with_two_telomeres"), 2, "{hifi}");
+}
+
+#[test]
 fn any_team_order_and_format_gives_the_reference() {
     let sandbox = plant("--genome-size 900k --seed 2 --long-reads hifi --long-coverage 30");
     sandbox.run("reference -t 4 --gfa -o expected long.fq");
