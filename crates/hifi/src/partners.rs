@@ -131,9 +131,9 @@ pub(crate) struct Mapped {
 impl Index {
     /// Corrects all reads.
     pub fn correct(self, team: &Team, watcher: &dyn Watcher) -> Result<Reads> {
-        let (ids, depth) = (self.summary.ids, Depth::of(&self.spectrum));
+        let (ids, round, depth) = (self.summary.ids, self.round, Depth::of(&self.spectrum));
         let Mapped { lists, .. } = self.map(team, watcher, |read, source, matches, out| {
-            Some(read.corrected(matches, depth))
+            Some(read.corrected(matches, round, depth))
                 .filter(Read::is_usable)
                 .inspect(|it| Stored::write_new(it, source, out));
         })?;

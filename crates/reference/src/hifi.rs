@@ -46,7 +46,7 @@ pub(crate) fn assemble(batches: &[Batch], options: &Options) -> Result<Assembly,
     let spectrum = Index::new(&reads, hifi::ROUNDS[0]).spectrum();
     TooNoisy::check(&spectrum)?;
     for round in hifi::ROUNDS {
-        let corrected = Index::new(&reads, round).map(|read, matches, depth| read.corrected(matches, depth));
+        let corrected = Index::new(&reads, round).map(|read, matches, depth| read.corrected(matches, round, depth));
         reads = corrected.into_iter().filter(|(_, read)| read.is_usable()).collect();
     }
     let overlaps = Index::new(&reads, hifi::OVERLAPPING).map(|read, matches, _| read.overlaps(matches));

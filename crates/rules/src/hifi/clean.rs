@@ -15,6 +15,8 @@ const HEAVY_END: u64 = 30;
 
 /// Two ways have the same length if they differ by no more compressed bases than this.
 const ALIKE_SPANS: u64 = 20;
+/// Their support says more than weights that differ by no more than this. In a deep molecule it says nothing, since that is thinned.
+const ALIKE_WEIGHTS: u64 = 60;
 /// A bridge has at most so many reads.
 const BRIDGE_READS: usize = 3;
 
@@ -35,7 +37,8 @@ impl Way {
     /// Ways of one length are alleles, or one has an error that recurs. Their weights say little, since the reads that both contain
     /// count for either. Of other ways, the one that passes over a copy of a repeat has more support, but less weight.
     fn is_better_than(self, other: Self) -> bool {
-        let are_alike = self.span.abs_diff(other.span) <= ALIKE_SPANS;
+        let are_alike =
+            self.span.abs_diff(other.span) <= ALIKE_SPANS && self.weight.abs_diff(other.weight) <= ALIKE_WEIGHTS;
         if are_alike { (self.support, self.weight) > (other.support, other.weight) } else { self.weight > other.weight }
     }
 }
@@ -93,10 +96,8 @@ impl Graph {
     /// Such a *bridge* is a chimera, or a read of one copy of a repeat that was corrected to another where an error hid its variant.
     fn remove_bridges(&mut self) -> bool {
         let path = |graph: &Self, start| Vec::from_iter(graph.walk(start).take(BRIDGE_READS + 1));
-        let follows_fork =
-            |&it: &Vertex| self.arcs(it.flipped()).iter().any(|back| self.arcs(back.to.flipped()).len() > 1);
-        let mut starts =
-            Vec::from_iter(self.vertices().filter(follows_fork).map(|it| (self.weight(&path(self, it)), it)));
+        let after_forks = self.vertices().map(|it| self.arcs(it)).filter(|arcs| arcs.len() > 1).flatten();
+        let mut starts = Vec::from_iter(after_forks.map(|arc| (self.weight(&path(self, arc.to)), arc.to)));
         starts.sort_unstable();
         let mut has_changed = false;
         for (_, start) in starts {

@@ -35,6 +35,8 @@ pub struct Match<'a> {
     pub(super) differences: Vec<Difference>,
     /// The number of shared tokens.
     pub(super) shared: u32,
+    /// The greatest count of the seeds by which the partner was found.
+    pub(super) greatest_count: u32,
 }
 
 impl Difference {
@@ -58,8 +60,16 @@ impl<'a> Match<'a> {
     /// Compares from the tokens at these two positions, which must be equal.
     pub(super) fn new(own: &[Token], partner: Vertex, tokens: &'a [Token], [at, there]: [usize; 2]) -> Self {
         let (at, there) = ([at as u32; 2], [there as u32; 2]);
-        let mut found =
-            Self { partner, tokens, own: at, other: there, tails: [0; 2], differences: Vec::new(), shared: 1 };
+        let mut found = Self {
+            partner,
+            tokens,
+            own: at,
+            other: there,
+            tails: [0; 2],
+            differences: Vec::new(),
+            shared: 1,
+            greatest_count: 0,
+        };
         found.extend::<0>(own);
         found.differences.reverse();
         found.extend::<1>(own);
@@ -143,7 +153,8 @@ pub fn matches<'a>(
                 tried.push(Match::new(own, partner, tokens, start));
             }
         }
-        all.extend(tried.drain(..).max_by_key(Match::score));
+        let greatest_count = chosen[hits[hits.len() - 1].rank()].count;
+        all.extend(tried.drain(..).max_by_key(Match::score).map(|it| Match { greatest_count, ..it }));
     }
     all
 }

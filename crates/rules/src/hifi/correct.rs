@@ -7,7 +7,8 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use super::compare::{GIVE_UP, Match};
-use super::{Depth, Read, Token, span};
+use super::seeds::AMPLE_DEPTH;
+use super::{Depth, Read, Round, Token, deep, span};
 
 /// The reads that make an allele real.
 const REAL: u32 = 3;
@@ -17,6 +18,8 @@ const HEARD: u32 = 10;
 const PENALTY: i64 = 25;
 /// The real differences that it counts as if a partner leaves the read where others go on.
 const LEAVING: u32 = 100;
+/// A partner that differs for fewer compressed bases before it ends may just have an error there.
+const TELLING_TAIL: u32 = 500;
 
 /// That one partner has another allele than the read. Equal ones are neighbours in the order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -158,16 +161,18 @@ impl<'a> Panel<'a> {
     /// For each link, whether the read is broken there. That is where no friend has or spans a stretch, and two contradict it:
     /// at a chimera's joint. One is enough at an end.
     fn breaks(&self, edits: &[Option<Vote>]) -> Vec<bool> {
-        let (last, mut doubts) = (self.links.len() - 2, vec![0; self.links.len()]);
+        let (last, mut doubts) = (self.links.len() - 2, vec![[0_u32; 2]; self.links.len()]);
         for found in self.iter() {
             let links = [found.own[0].wrapping_sub(1), found.own[1]].into_iter().zip(found.tails);
-            links.filter(|it| it.1 > 0).for_each(|(link, _)| doubts[link as usize] += 1);
+            links
+                .filter(|it| it.1 > 0)
+                .for_each(|(link, tail)| doubts[link as usize][usize::from(tail > TELLING_TAIL)] += 1);
         }
         let (mut breaks, mut at) = (vec![false; last + 1], 0);
         while at < last {
             let end = (at..last).find(|&link| self.links[link] > 0 || edits[link].is_some()).unwrap_or(last);
-            let needed = if at == 0 || end == last { 1 } else { 2 };
-            let is_doubted = || doubts[at.saturating_sub(2)..end + 2].iter().sum::<u32>() >= needed;
+            let count = |kind: usize| doubts[at.saturating_sub(2)..end + 2].iter().map(|it| it[kind]).sum::<u32>();
+            let is_doubted = || if at == 0 || end == last { count(0) + count(1) >= 1 } else { count(1) >= 2 };
             let is_spanned = || self.iter().any(|it| it.own[0] as usize <= at && end <= it.own[1] as usize);
             if end > at && is_doubted() && !is_spanned() {
                 breaks[at..end].fill(true);
@@ -179,11 +184,26 @@ impl<'a> Panel<'a> {
 }
 
 impl Read {
-    /// The read with its errors replaced. Of a read that is broken, only the longest piece is left.
-    pub fn corrected(&self, matches: &[Match], depth: Depth) -> Self {
+    /// The read with its errors replaced. Of a read that is broken, only the longest piece is left. One that thinning
+    /// removes has no weight.
+    pub fn corrected(&self, matches: &[Match], round: Round, depth: Depth) -> Self {
         let own = &self.tokens;
         let everyone = Panel::new(own.len(), matches, vec![true; matches.len()], Vote::all(matches));
-        let friends = everyone.heard(depth).friends(depth);
+        let molecule_depth = deep::molecule_depth(own.len(), matches, depth);
+        let friends = match molecule_depth {
+            Some(_) => everyone.narrowed(
+                matches
+                    .iter()
+                    .map(|it| depth.is_hot(it.greatest_count) && it.tails.iter().all(|&tail| tail <= GIVE_UP))
+                    .collect(),
+            ),
+            None => everyone.heard(depth).friends(depth),
+        };
+        let weight = self.weight.saturating_mul(
+            molecule_depth
+                .filter(|_| !round.thins_by_counts && depth.0 < 2 * AMPLE_DEPTH)
+                .map_or(1, |count| deep::thinned(self.id, count, 2 * depth.0)),
+        );
         let edits = friends.edits();
         let breaks = friends.breaks(&edits);
         let (mut best, mut piece) = ((0, Vec::new()), Vec::with_capacity(own.len() + 4));
@@ -206,6 +226,6 @@ impl Read {
         }
         let (first, mut tokens) = best;
         tokens.truncate(super::tokens::MOST_TOKENS);
-        Self { tokens, skipped: self.skipped + span(&own[..first]), ..*self }
+        Self { tokens, weight, skipped: self.skipped + span(&own[..first]), ..*self }
     }
 }

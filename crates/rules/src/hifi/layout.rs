@@ -9,6 +9,8 @@ use super::overlaps::Arc;
 
 /// A path of fewer reads than this, with those that they contain, is left out.
 const LEAST_WEIGHT: u64 = 3;
+/// Cleaning makes alternates only of paths with fewer compressed bases than this.
+const LONGEST_REMOVED: i64 = 80_000;
 
 /// A read in a draft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,13 +65,16 @@ impl Draft {
 }
 
 impl Graph {
-    /// Cleans the graph and gives its paths, the longest first. After them come the alternates: the paths of what cleaning has removed.
+    /// Cleans the graph and gives its paths, the longest first. After them come the alternates: the short paths of what cleaning has
+    /// removed. A long one may have lain between two repeats that another chromosome has too, so purging decides about it.
     pub fn lay_out(mut self) -> Vec<Draft> {
         self.clean();
         let mut drafts = self.drafts(false);
         self.invert();
         self.clean();
-        drafts.extend(self.drafts(true));
+        drafts
+            .extend(self.drafts(true).into_iter().map(|it| Draft { is_alternate: it.span() < LONGEST_REMOVED, ..it }));
+        drafts.sort_by_cached_key(|draft| (draft.is_alternate, Reverse(draft.span())));
         drafts
     }
 
@@ -79,9 +84,7 @@ impl Graph {
         let circles = self.take_circles(&mut unitigs).into_iter().map(|path| self.draft(&path, true, is_alternate));
         let is_closed = |path: &[Vertex]| self.arcs(path[path.len() - 1]).len() == 1 && self.entries(path[0]) == 1;
         let others = unitigs.into_iter().filter(is_kept).map(|path| self.draft(&path, is_closed(&path), is_alternate));
-        let mut drafts = Vec::from_iter(circles.chain(others));
-        drafts.sort_by_cached_key(|draft| Reverse(draft.span()));
-        drafts
+        circles.chain(others).collect()
     }
 
     /// A path that `may_close` is a circle if its last read leads to its first.

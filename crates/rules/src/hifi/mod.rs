@@ -20,6 +20,7 @@ mod clean;
 mod compare;
 mod consensus;
 mod correct;
+mod deep;
 mod figures;
 pub mod graph;
 pub mod layout;
@@ -28,6 +29,8 @@ pub mod purge;
 pub mod seeds;
 pub mod spell;
 mod survey;
+#[cfg(test)]
+mod tests;
 pub mod tiles;
 pub mod tokens;
 
@@ -39,9 +42,10 @@ pub use self::survey::{HEADER_K, NO_CONTIGS, TooNoisy, applies, is_written, shar
 pub use self::tokens::{Cut, Cutter, Token, flipped, span};
 
 /// The rounds of correction. Short seeds survive the errors of uncorrected reads, and long ones tell more repeats apart.
-pub const ROUNDS: [Round; 2] = [Round { seed_len: 4, thins: false }, Round { seed_len: 12, thins: true }];
+pub const ROUNDS: [Round; 2] =
+    [Round { seed_len: 4, thins_by_counts: false }, Round { seed_len: 12, thins_by_counts: true }];
 /// The round that finds the overlaps.
-pub const OVERLAPPING: Round = Round { seed_len: 8, thins: false };
+pub const OVERLAPPING: Round = Round { seed_len: 8, thins_by_counts: false };
 /// A read with fewer tokens is not used.
 pub const FEWEST_TOKENS: usize = 8;
 /// So many distinct reads can be assembled.
@@ -52,14 +56,14 @@ pub const MOST_READS: u64 = 1 << 31;
 pub struct Round {
     /// The tokens in a seed.
     pub seed_len: usize,
-    /// Whether deep molecules are [thinned](Depth::thinned).
-    pub thins: bool,
+    /// Whether the reads of deep molecules are thinned by the counts of their seeds alone. Otherwise correction thins them.
+    pub thins_by_counts: bool,
 }
 
 impl Round {
     /// The weight that a read with these seeds has from now on, unless thinning removes it.
     pub fn weight(self, read: &Read, counted: &[seeds::Counted], depth: Depth) -> Option<u32> {
-        let factor = if self.thins { depth.thinned(read.id, counted) } else { 1 };
+        let factor = deep::thinned_by_counts(read.id, counted, self, depth);
         (factor > 0).then(|| read.weight.saturating_mul(factor))
     }
 }
@@ -83,7 +87,7 @@ pub struct Read {
 impl Read {
     /// Whether it is used any further.
     pub fn is_usable(&self) -> bool {
-        self.tokens.len() >= FEWEST_TOKENS
+        self.tokens.len() >= FEWEST_TOKENS && self.weight > 0
     }
 }
 

@@ -1,6 +1,7 @@
 //! The overlaps of corrected reads, and which of them the string graph needs.
 
 use std::cmp::Reverse;
+use std::mem::replace;
 
 use super::compare::{GIVE_UP, Match};
 use super::{Read, ReadId, Token, Vertex, span};
@@ -71,12 +72,19 @@ impl<'a> Match<'a> {
     /// Whether the two differ anywhere in tokens of which none is weak.
     fn has_conflict(&self, own: &[Token]) -> bool {
         let is_sure = |tokens: &[Token]| !tokens.iter().any(|token| token.is_weak());
-        let clashes = |[mine, theirs]: [&[Token]; 2]| {
-            !mine.is_empty() && !theirs.is_empty() && is_sure(if span(theirs) < span(mine) { theirs } else { mine })
+        // At an end, the two are compared as far as both go.
+        let clashes = |side: usize| {
+            let is_sure_near = |hang: &[Token]| {
+                let outwards = (0..hang.len()).map(|at| hang[if side == 0 { hang.len() - 1 - at } else { at }]);
+                let near = outwards
+                    .scan(0, |passed, it| (replace(passed, *passed + it.span()) < self.tails[side]).then_some(it));
+                !near.into_iter().any(Token::is_weak)
+            };
+            self.tails[side] > 0 && self.hangs(own)[side].into_iter().all(is_sure_near)
         };
         self.tails.iter().any(|&tail| tail > GIVE_UP)
             || self.differences.iter().any(|it| is_sure(it.of_own(own)) && is_sure(it.of_other(self.tokens)))
-            || self.hangs(own).into_iter().any(clashes)
+            || (0..2).any(clashes)
     }
 
     /// The tokens before the joint, in the read and in the partner.
@@ -95,7 +103,7 @@ fn arc([first, second]: [&[Token]; 2], [at, there]: [usize; 2], to: Vertex) -> A
 }
 
 /// The fewest of some matches that reach across any part of a read with so many tokens.
-fn support(len: usize, matches: &[&Match]) -> u32 {
+pub(super) fn support(len: usize, matches: &[&Match]) -> u32 {
     let mut steps = vec![0_i32; len];
     for &[first, last] in matches.iter().map(|it| &it.own).filter(|[first, last]| last - first > 2 * REACH) {
         steps[(first + REACH) as usize] += 1;

@@ -12,8 +12,10 @@ const STRIDE: u32 = 16;
 const MOST_REPEATS: usize = 4;
 /// Counts stop here.
 pub const GREATEST_COUNT: u32 = u16::MAX as u32;
-/// A deeper sample is worked on as if it had this depth, so that the work for each read is bounded.
-const GREATEST_DEPTH: u32 = 50;
+/// No more reads than this are needed, so a read has as many partners in a deeper sample.
+pub(super) const AMPLE_DEPTH: u32 = 45;
+/// Solid seeds with counts up to twice that are the genome's if they are one in so many occurrences, whatever organelles there are.
+const GENOME_ONE_IN: u64 = 16;
 
 /// A run of a few tokens in a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,7 +76,14 @@ pub fn peak(spectrum: &Spectrum) -> u32 {
     let below = |count: u64| before[rows.partition_point(|row| row.0 < count)];
     // The window is as wide as the counts of one depth scatter.
     let around = |count: &u64| below(count + 2 + count.isqrt() / 4) - below(count - 1 - count.isqrt() / 4);
-    rows.iter().map(|row| row.0).filter(|&count| count >= 4).rev().max_by_key(around).unwrap_or(4) as u32
+    let usual = 2 * u64::from(AMPLE_DEPTH);
+    let is_usual = GENOME_ONE_IN * (below(usual) - below(6)) >= below(u64::MAX) - below(6);
+    rows.iter()
+        .map(|row| row.0)
+        .filter(|&count| count >= 4 && (count < usual || !is_usual))
+        .rev()
+        .max_by_key(around)
+        .unwrap_or(4) as u32
 }
 
 /// The count of a seed of one copy, by which all other counts are judged.
@@ -105,7 +114,12 @@ impl Hit {
 impl Depth {
     /// The depth that a spectrum of seeds shows.
     pub fn of(spectrum: &Spectrum) -> Self {
-        Self(peak(spectrum).min(GREATEST_DEPTH))
+        Self(peak(spectrum))
+    }
+
+    /// The depth by which the work for each read is bounded.
+    pub(super) fn used(self) -> u32 {
+        self.0.min(AMPLE_DEPTH)
     }
 
     /// Whether a seed with this count is more likely of the genome than an error.
@@ -120,7 +134,7 @@ impl Depth {
 
     /// The number of a seed's places that are partners. They are the least, so a deep molecule is corrected by the same few reads.
     pub fn listed(self, count: u32) -> usize {
-        (if self.is_hot(count) { 2 * self.0 } else { count }) as usize
+        (if self.is_hot(count) { 2 * self.used() } else { count.min(12 * self.used() + 60) }) as usize
     }
 
     /// Seeds of one copy are best, then those that may be errors, and then repeats by their number of copies.
@@ -132,9 +146,10 @@ impl Depth {
     ///
     /// They are the best of each stride, and the good ones nearest to its ends. Repeats serve only a read that has too few others.
     pub fn choose(self, counted: &[Counted]) -> Vec<Counted> {
-        let is_deep = !counted.iter().any(|it| self.is_solid(it.count) && !self.is_hot(it.count));
-        let class = |it: &Counted| if self.is_hot(it.count) { 0 } else { self.class(it.count) };
-        let usable = Vec::from_iter(counted.iter().copied().filter(|it| is_deep || !self.is_hot(it.count)));
+        let (usable, class) =
+            (Vec::from_iter(counted.iter().copied().filter(|it| !self.is_hot(it.count))), |it: &Counted| {
+                self.class(it.count)
+            });
         let strides = usable.chunk_by(|a, b| a.seed.at / 2 / STRIDE == b.seed.at / 2 / STRIDE);
         let mut best =
             Vec::from_iter(strides.flat_map(|all| all.iter().copied().min_by_key(|it| (class(it), it.seed))));
@@ -144,25 +159,14 @@ impl Depth {
         let is_good = |it: &&Counted| class(it) <= worst;
         best.retain(|it| is_good(&it));
         best.extend([usable.iter().find(is_good), usable.iter().rfind(is_good)].into_iter().flatten());
-        if is_deep {
-            // These may be all that a read has of its own, where few reads lie among repeats.
-            let rare = Vec::from_iter(usable.iter().filter(|it| !self.is_hot(it.count)));
-            best.extend(rare.into_iter().step_by(STRIDE as usize / 4));
-        }
+        best.extend(super::deep::hot_seeds(counted, self));
         best.sort_unstable_by_key(|it| (it.count, it.seed.at));
         best.dedup();
         best
     }
 
-    /// How many reads this one stands for once deep molecules have been thinned to three times the depth. Most of theirs get 0.
-    pub fn thinned(self, read: ReadId, counted: &[Counted]) -> u32 {
-        let least = counted.iter().map(|it| it.count).filter(|&count| self.is_solid(count)).min().unwrap_or(0);
-        let weight = (least / (2 * self.0)).max(1);
-        if mix(u64::from(read) + 1).is_multiple_of(weight.into()) { weight } else { 0 }
-    }
-
-    /// The hits of a read's chosen seeds, in order, given the [listed](Self::listed) places of each key.
-    /// If the partners are too many, those stay whose seeds are the most and the rarest.
+    /// The hits of a read's chosen seeds, partner by partner, given the [listed](Self::listed) places of each key.
+    /// If the partners are too many, those stay whose seeds are the most and the rarest, and those of hot seeds.
     pub fn hits<'a>(self, read: ReadId, chosen: &[Counted], places: impl Fn(u64) -> &'a [Place]) -> Vec<Hit> {
         let mut hits = Vec::with_capacity(chosen.iter().map(|it| self.listed(it.count)).sum());
         for (rank, Counted { seed, .. }) in (0_u64..).zip(chosen) {
@@ -170,13 +174,15 @@ impl Depth {
             hits.extend(places(seed.key).iter().filter(|it| it.read != read).map(hit));
         }
         hits.sort_unstable();
-        let (partners, most) = (hits.chunk_by(|a, b| a.read() == b.read()), 8 * self.0 as usize);
+        let (partners, most) = (hits.chunk_by(|a, b| a.read() == b.read()), 8 * self.used() as usize);
         if partners.clone().count() <= most {
             return hits;
         }
-        let worth = |hit: &Hit| u64::from(1_000_000 / chosen[hit.rank()].count.max(self.0));
-        let mut partners = Vec::from_iter(partners);
+        let worth = |hit: &Hit| u64::from((1 << 30) / chosen[hit.rank()].count.max(self.0));
+        let (hot, mut partners): (Vec<_>, Vec<_>) =
+            partners.partition(|hits| hits.iter().any(|it| self.is_hot(chosen[it.rank()].count)));
         partners.sort_by_cached_key(|hits| std::cmp::Reverse(hits.iter().map(worth).sum::<u64>()));
-        partners[..most].concat()
+        partners.truncate(most);
+        [partners, hot].concat().concat()
     }
 }

@@ -52,7 +52,7 @@ fn one_haplotype_is_in_the_contigs_and_the_other_in_the_alternates() {
 #[test]
 fn deep_organelles_are_one_circle_each_and_telomeres_are_counted() {
     let sandbox = Sandbox::new();
-    sandbox.run("simulate -t 2 -o . --profile cereal --ploidy 1 --genome-size 2M --organelles 0.3 --coverage 0 --long-reads hifi --long-coverage 25");
+    sandbox.run("simulate -t 2 -o . --profile cereal --ploidy 1 --genome-size 4M --organelles 0.3 --coverage 0 --long-reads hifi --long-coverage 25");
     sandbox.run("assemble -t 4 --nodes 2 -o out long.fq");
     sandbox.run("reference -t 4 -o expected long.fq");
     sandbox.assert_same("out", "expected", "a cereal");

@@ -1,0 +1,57 @@
+//! Thins organelles and other molecules that are read far more deeply than the genome.
+//!
+//! In a large genome's reads, a plastid is so deep that each of its errors recurs as often as a seed of one copy. Counts alone cannot tell
+//! such a read from one that joins two young transposons. So a read whose seeds are mostly hot also meets the partners of a few of
+//! those. If they span all of it, it is of a deep molecule. Most such reads are left out, and the others take the majority's tokens.
+
+use thresh_dna::mix;
+
+use super::overlaps::support;
+use super::seeds::{AMPLE_DEPTH, Counted};
+use super::{Depth, Match, ReadId, Round};
+
+/// So many of its hot seeds are tried.
+const HOT_SEEDS: usize = 4;
+
+/// The weight of a read once its molecule is thinned from one depth to another, or to under twice that. Most get 0.
+pub(super) fn thinned(read: ReadId, from: u32, to: u32) -> u32 {
+    let weight = (from / to).max(1);
+    if mix(u64::from(read) << 32 | u64::from(weight)).is_multiple_of(weight.into()) { weight } else { 0 }
+}
+
+/// The hot seeds to try, from one end of a read to the other, if it may be of a deep molecule. A read of a tandem array is not, since
+/// the differences among its units place it.
+pub(super) fn hot_seeds(counted: &[Counted], depth: Depth) -> Vec<Counted> {
+    let hot = Vec::from_iter(counted.iter().copied().filter(|it| depth.is_hot(it.count)));
+    if hot.len() < HOT_SEEDS || 5 * hot.len() < 2 * counted.len() {
+        return Vec::new();
+    }
+    let mut keys = Vec::from_iter(hot.iter().map(|it| (it.seed.key, it.seed.at & 1)));
+    keys.sort_unstable();
+    keys.dedup();
+    let tried = (0..HOT_SEEDS).map(|number| hot[number * (hot.len() - 1) / (HOT_SEEDS - 1)]);
+    tried.filter(|_| 10 * keys.len() > 9 * hot.len()).collect()
+}
+
+/// The depth of the molecule that a read of so many tokens is of, if the partners of its hot seeds span it.
+pub(super) fn molecule_depth(len: usize, matches: &[Match], depth: Depth) -> Option<u32> {
+    let is_alike = |it: &&Match| 2 * it.shared > it.own[1] - it.own[0];
+    let hot = Vec::from_iter(matches.iter().filter(|it| depth.is_hot(it.greatest_count)).filter(is_alike));
+    let mut counts = Vec::from_iter(hot.iter().map(|it| it.greatest_count));
+    counts.sort_unstable();
+    counts.get(counts.len() / 2).copied().filter(|_| support(len, &hot) >= (depth.used() / 3).max(4))
+}
+
+/// The weight of a read by the median count of its seeds. In a sample that is deeper than needed, all are thinned so. In any other, a
+/// round that `thins_by_counts` thins those that have no seed of under two or three copies.
+pub(super) fn thinned_by_counts(read: ReadId, counted: &[Counted], round: Round, depth: Depth) -> u32 {
+    let is_too_deep = depth.0 >= 2 * AMPLE_DEPTH;
+    let is_solid = |&count: &u32| Depth(depth.used()).is_solid(count);
+    let mut counts = Vec::from_iter(counted.iter().map(|it| it.count).filter(is_solid));
+    let least = counts.iter().copied().min().unwrap_or(0);
+    if least == 0 || !is_too_deep && (!round.thins_by_counts || 2 * least < 5 * depth.0) {
+        return 1;
+    }
+    let middle = counts.len() / 2;
+    thinned(read, *counts.select_nth_unstable(middle).1, if is_too_deep { AMPLE_DEPTH } else { 2 * depth.0 })
+}
