@@ -7,61 +7,102 @@ use std::borrow::Cow;
 use std::ops::{Deref, DerefMut};
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
+use thresh_dna::Instructions;
 
 use crate::cell::Spill;
 
 /// The rows of a block. A column of that many takes whole groups of four bytes.
 const BLOCK_ROWS: usize = 32;
 /// The bytes that may be loaded from the start of a column.
-const WINDOW: usize = 2 * BLOCK_ROWS + 4;
+const WINDOW: usize = 2 * BLOCK_ROWS;
 
 /// Appends the packed form of some items, whose size and alignment must be even.
 pub fn pack_items<T: Pod>(items: &[T], out: &mut Vec<u8>) {
     let columns = size_of::<T>() / size_of::<u16>();
     out.extend_from_slice(&(items.len() as u64).to_le_bytes());
-    for block in cast_slice::<T, u16>(items).chunks(BLOCK_ROWS * columns) {
-        for column in 0..columns {
-            let mut numbers = [0; BLOCK_ROWS];
-            numbers.iter_mut().zip(block.chunks_exact(columns)).for_each(|(number, row)| *number = row[column]);
-            let added = u16::from(numbers.contains(&u16::MAX));
-            numbers.iter_mut().for_each(|number| *number = number.wrapping_add(added));
-            let width = (u16::BITS - numbers.iter().fold(0, |all, number| all | number).leading_zeros()) as usize;
-            // Eight numbers fill whole bytes.
-            let mut bytes = [0; 2 * BLOCK_ROWS];
-            for (at, eight) in numbers.as_chunks::<8>().0.iter().enumerate().filter(|_| width > 0) {
-                let [low, high] = [&eight[..4], &eight[4..]]
-                    .map(|four| four.iter().rfold(0_u64, |later, &number| later << width | u64::from(number)));
-                let all = u128::from(high) << (4 * width) | u128::from(low);
-                bytes[at * width..][..16].copy_from_slice(&all.to_le_bytes());
+    out.reserve(size_of_val(items) / 2 + 2 * WINDOW);
+    Instructions::best().run(
+        #[inline(always)]
+        || {
+            for block in cast_slice::<T, u16>(items).chunks(BLOCK_ROWS * columns) {
+                // Many columns are all zeros. That is seen for whole rows at a time.
+                let mut any = T::zeroed();
+                let any = cast_slice_mut::<T, u16>(std::slice::from_mut(&mut any));
+                for row in block.chunks_exact(columns) {
+                    any.iter_mut().zip(row).for_each(|(any, number)| *any |= number);
+                }
+                for (column, &any) in any.iter().enumerate() {
+                    if any == 0 {
+                        out.push(0);
+                        continue;
+                    }
+                    let mut numbers = [0; BLOCK_ROWS];
+                    numbers.iter_mut().zip(block.chunks_exact(columns)).for_each(|(number, row)| *number = row[column]);
+                    pack_column(numbers, any, out);
+                }
             }
-            out.push((width as u8) << 1 | added as u8);
-            out.extend_from_slice(&bytes);
-            out.truncate(out.len() - bytes.len() + width * BLOCK_ROWS / 8);
-        }
-    }
+        },
+    );
     out.extend_from_slice(&[0; WINDOW]);
+}
+
+/// Appends a byte with the width of a column and what was added to it, and then its bits. `any` has those that any number has.
+#[inline(always)]
+fn pack_column(mut numbers: [u16; BLOCK_ROWS], mut any: u16, out: &mut Vec<u8>) {
+    let adds = any == u16::MAX && numbers.contains(&u16::MAX);
+    if adds {
+        numbers.iter_mut().for_each(|number| *number = number.wrapping_add(1));
+        any = numbers.iter().fold(0, |any, number| any | number);
+    }
+    let (width, mut bytes) = ((u16::BITS - any.leading_zeros()) as usize, [0; 1 + 2 * BLOCK_ROWS]);
+    bytes[0] = (width as u8) << 1 | u8::from(adds);
+    // Eight numbers fill whole bytes.
+    for (at, eight) in numbers.as_chunks::<8>().0.iter().enumerate() {
+        let two = |at: usize| u64::from(eight[at]) | u64::from(eight[at + 1]) << width;
+        let four = |at: usize| u128::from(two(at) | two(at + 2) << (2 * width));
+        bytes[1 + at * width..][..16].copy_from_slice(&(four(0) | four(4) << (4 * width)).to_le_bytes());
+    }
+    out.extend_from_slice(&bytes);
+    out.truncate(out.len() - (u16::BITS as usize - width) * BLOCK_ROWS / 8);
 }
 
 /// Reads back the items at the start of `bytes`, and advances `bytes` past them.
 pub fn unpack_items<T: Pod>(bytes: &mut &[u8]) -> Vec<T> {
     let (columns, (count, mut rest)) = (size_of::<T>() / size_of::<u16>(), bytes.split_first_chunk().expect("a count"));
     let mut items = vec![T::zeroed(); u64::from_le_bytes(*count) as usize];
-    for block in cast_slice_mut::<T, u16>(&mut items).chunks_mut(BLOCK_ROWS * columns) {
-        for column in 0..columns {
-            let (width, added) = (usize::from(rest[0] >> 1).min(u16::BITS as usize), u16::from(rest[0] & 1));
-            let window: &[u8; WINDOW] = rest[1..].first_chunk().expect("the last column is followed by padding");
-            rest = &rest[1 + width * BLOCK_ROWS / 8..];
-            if width == 0 && added == 0 {
-                continue;
+    Instructions::best().run(
+        #[inline(always)]
+        || {
+            for block in cast_slice_mut::<T, u16>(&mut items).chunks_mut(BLOCK_ROWS * columns) {
+                for column in 0..columns {
+                    let head = *rest.split_off_first().expect("each column has a byte");
+                    if head != 0 {
+                        let numbers = unpack_column(head, &mut rest);
+                        block.chunks_exact_mut(columns).zip(numbers).for_each(|(row, number)| row[column] = number);
+                    }
+                }
             }
-            for (bit, row) in (0..BLOCK_ROWS).map(|at| at * width).zip(block.chunks_exact_mut(columns)) {
-                let loaded = u32::from_le_bytes(*window[bit / 8..].first_chunk().expect("the window has room"));
-                row[column] = ((loaded >> (bit % 8) & ((1 << width) - 1)) as u16).wrapping_sub(added);
-            }
-        }
-    }
+        },
+    );
     *bytes = &rest[WINDOW..];
     items
+}
+
+/// Reads the column that follows its first byte.
+#[inline(always)]
+fn unpack_column(head: u8, bytes: &mut &[u8]) -> [u16; BLOCK_ROWS] {
+    let (width, mut numbers) = (usize::from(head >> 1).min(u16::BITS as usize), [0; BLOCK_ROWS]);
+    let window: &[u8; WINDOW] = bytes.first_chunk().expect("the last column is followed by padding");
+    for (at, four) in numbers.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+        // Four numbers begin at a whole byte, or in the middle of one if they have 60 bits at the most.
+        let bit = 4 * at * width;
+        let loaded = u64::from_le_bytes(*window[bit / 8..].first_chunk().expect("the window has room")) >> (bit % 8);
+        for (at, number) in four.iter_mut().enumerate() {
+            *number = ((loaded >> (at * width) & ((1 << width) - 1)) as u16).wrapping_sub(u16::from(head & 1));
+        }
+    }
+    *bytes = &bytes[width * BLOCK_ROWS / 8..];
+    numbers
 }
 
 /// Appends those of some items that differ from the earlier ones in their places. They may be more, but not fewer.

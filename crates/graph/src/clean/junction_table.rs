@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use thresh_dna::Kmer;
 use thresh_pool::{Spill, change_items, pack_changed_items, pack_items, unpack_items};
@@ -24,8 +25,8 @@ pub(super) struct JunctionTable {
     pub ends: Vec<End>,
     /// The edges that are not in the entries of their ends.
     edges: Vec<ListedEdge>,
-    /// The positions of the ends, in a hash table by their ids.
-    slots: Vec<u32>,
+    /// The positions of the ends, in a hash table by their ids. It is made when it is first needed.
+    slots: OnceLock<Vec<u32>>,
     /// The positions of the ends whose unitigs some pass would remove. They may have changed since.
     pub suspects: Vec<u32>,
 }
@@ -66,31 +67,23 @@ impl JunctionTable {
                 }
             }
         }
-        (table.with_slots(), branches)
+        (table, branches)
     }
 
-    fn with_slots(mut self) -> Self {
-        self.slots = vec![EMPTY_SLOT; 2 * self.ends.len()];
-        for at in 0..self.ends.len() {
-            let slot = self.probe(self.ends[at].id, |found| found == EMPTY_SLOT);
-            self.slots[slot] = at as u32;
+    fn slots(&self) -> Vec<u32> {
+        let mut slots = vec![EMPTY_SLOT; 2 * self.ends.len()];
+        for (at, end) in (0..).zip(&self.ends) {
+            let slot = probe(&slots, end.id, |found| found == EMPTY_SLOT);
+            slots[slot] = at;
         }
-        self
-    }
-
-    #[inline]
-    fn probe(&self, id: EndId, is_wanted: impl Fn(u32) -> bool) -> usize {
-        let hash = (u64::from(id.store) << 32 | u64::from(id.number)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let mut slot = (((hash >> 32) * self.slots.len() as u64) >> 32) as usize;
-        while !is_wanted(self.slots[slot]) {
-            slot = if slot + 1 == self.slots.len() { 0 } else { slot + 1 };
-        }
-        slot
+        slots
     }
 
     /// The position of one of this table's ends.
+    #[inline]
     pub fn position_of(&self, id: EndId) -> usize {
-        self.slots[self.probe(id, |at| self.ends[at as usize].id == id)] as usize
+        let slots = self.slots.get_or_init(|| self.slots());
+        slots[probe(slots, id, |at| self.ends[at as usize].id == id)] as usize
     }
 
     /// The positions of all ends that have ever been at the junction of one.
@@ -263,12 +256,25 @@ impl JunctionTable {
     }
 }
 
+#[inline]
+fn probe(slots: &[u32], id: EndId, is_wanted: impl Fn(u32) -> bool) -> usize {
+    let hash = (u64::from(id.store) << 32 | u64::from(id.number)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mut slot = (((hash >> 32) * slots.len() as u64) >> 32) as usize;
+    while !is_wanted(slots[slot]) {
+        slot = if slot + 1 == slots.len() { 0 } else { slot + 1 };
+    }
+    slot
+}
+
 /// The lists are packed, but for the slots, which are made again.
 impl Spill for JunctionTable {
     const IS_PACKED: bool = true;
 
     fn heap_bytes(&self) -> usize {
-        self.ends.heap_bytes() + self.slots.heap_bytes() + self.suspects.heap_bytes() + self.edges.heap_bytes()
+        self.ends.heap_bytes()
+            + 2 * self.ends.len() * size_of::<u32>()
+            + self.suspects.heap_bytes()
+            + self.edges.heap_bytes()
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {
@@ -282,7 +288,7 @@ impl Spill for JunctionTable {
     fn from_bytes(bytes: &[u8]) -> Self {
         let (id, mut rest) = bytes.split_first_chunk().expect("a table begins with its id");
         let (ends, edges, suspects) = (unpack_items(&mut rest), unpack_items(&mut rest), unpack_items(&mut rest));
-        Self { id: BucketId::from_le_bytes(*id), ends, edges, slots: Vec::new(), suspects }.with_slots()
+        Self { id: BucketId::from_le_bytes(*id), ends, edges, slots: OnceLock::new(), suspects }
     }
 
     fn changes_since(&self, earlier: &Self) -> Option<Vec<u8>> {

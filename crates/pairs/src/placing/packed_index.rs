@@ -61,7 +61,8 @@ impl Lookup<'_> {
         let Self { team, index: &PackedIndex { entries, least_pool, ref whole, .. }, .. } = *self;
         let earlier = whole.lock().take();
         // Sending the filters must cost far less than reading all entries.
-        let own = if questions <= least_pool / POOL_PER_FILTER_BYTE && questions * team.size() as u64 <= entries {
+        let is_selected = questions <= least_pool / POOL_PER_FILTER_BYTE && questions * team.size() as u64 <= entries;
+        let own = if is_selected {
             drop(earlier);
             Arc::new(self.collect(Some(&self.filter_of_all(questions)?))?)
         } else {
@@ -72,7 +73,9 @@ impl Lookup<'_> {
         let bytes = (4 + FILTER_BYTES) * questions + Table::ENTRY_BYTES * entries.min(questions + entries / 50);
         let (parts, pass_bytes) = (self.parts(), (least_pool / POOL_PER_PASS_BYTE).max(LEAST_PASS_BYTES));
         let passes = (bytes / team.size() as u64).div_ceil(pass_bytes).clamp(1, parts as u64) as usize;
-        (0..passes).map(|pass| self.answer(&own, pass * parts / passes..(pass + 1) * parts / passes)).collect()
+        (0..passes)
+            .map(|pass| self.answer(&own, is_selected, pass * parts / passes..(pass + 1) * parts / passes))
+            .collect()
     }
 
     fn parts(&self) -> usize {
@@ -97,8 +100,8 @@ impl Lookup<'_> {
         Ok(parts)
     }
 
-    /// Answers the questions about `some` of the parts.
-    fn answer(&self, parts: &Parts, some: Range<usize>) -> Result<Inbox> {
+    /// Answers the questions about `some` of the parts. Those may have passed a filter already.
+    fn answer(&self, parts: &Parts, is_selected: bool, some: Range<usize>) -> Result<Inbox> {
         let Self { team, homes, source, questions: inbox, .. } = *self;
         let share_of = |all: usize| some.start * all / self.parts()..some.end * all / self.parts();
         let questions = team.map(share_of(inbox.buckets().count()).collect(), |bucket| inbox.take(bucket))?;
@@ -108,13 +111,16 @@ impl Lookup<'_> {
         let first = team.rank() * tables_per_node + numbers.start;
         let entries = Arc::new(RecordBuckets::new(numbers.len(), team.pool()));
         if keys > 0 {
-            let filter = KeyFilter::for_some_keys(FILTER_BYTES * keys, team.pool())?;
-            team.map(questions.iter().flat_map(|it| it.slices()).collect(), |runs| {
-                filter.add_questions(runs);
-                Ok(())
-            })?;
+            let filter =
+                (!is_selected).then(|| KeyFilter::for_some_keys(FILTER_BYTES * keys, team.pool())).transpose()?;
+            if let Some(filter) = &filter {
+                team.map(questions.iter().flat_map(|it| it.slices()).collect(), |runs| {
+                    filter.add_questions(runs);
+                    Ok(())
+                })?;
+            }
             let staging = Staging::new(entries.clone());
-            parts.select(team, some.clone(), &filter, &staging, |key| homes.table_of(key) - first)?;
+            parts.select(team, some.clone(), filter.as_ref(), &staging, |key| homes.table_of(key) - first)?;
         }
         let built = team.map((0..numbers.len()).collect(), |bucket| {
             let table = source.table(&entries, bucket)?;

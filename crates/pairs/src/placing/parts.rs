@@ -93,12 +93,12 @@ impl Sink for Collector {
 }
 
 impl Parts {
-    /// Stages the entries of some parts that pass a filter, each for the bucket that `bucket_of` gives for its key.
+    /// Stages the entries of some parts that pass the filter if there is one, each for the bucket that `bucket_of` gives for its key.
     pub fn select(
         &self,
         team: &Team,
         parts: Range<usize>,
-        filter: &KeyFilter,
+        filter: Option<&KeyFilter>,
         staging: &Staging,
         bucket_of: impl Fn(u64) -> usize + Sync,
     ) -> Result<()> {
@@ -126,7 +126,7 @@ impl Parts {
         &self,
         mut block: &[Word],
         least_key: u64,
-        filter: &KeyFilter,
+        filter: Option<&KeyFilter>,
         mut visit: impl FnMut(Entry) -> io::Result<()>,
     ) -> io::Result<()> {
         let (format, mut group) = (self.format, [PackedEntry::default(); KEYS_AT_ONCE]);
@@ -138,6 +138,12 @@ impl Parts {
                 for entry in &mut *group {
                     *entry = format.take(&mut reader, least_key);
                 }
+                let Some(filter) = filter else {
+                    for entry in group {
+                        visit(entry.unpack())?;
+                    }
+                    continue;
+                };
                 for at in filter.passing(group.iter().map(|entry| entry.key)) {
                     visit(group[at].unpack())?;
                 }
