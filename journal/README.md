@@ -36,7 +36,7 @@ MEGABASES SEED` in an entry is that generator.
 | Saved reads | [The cost of reading](cost-of-reading.md), [one file server](one-file-server.md), [outliving two hosts](any-two-hosts.md), [steady churn](steady-churn.md), [what a new team repeats](what-a-new-team-repeats.md), [where a loss goes](where-a-loss-goes.md), [sending each read once](sending-each-read-once.md) |
 | Reads as they are delivered | [Text](reads-as-delivered.md), [BAM and CRAM](bam-and-cram.md), [libraries](libraries.md) |
 | Errors and figures | [Both strands](strands.md), [checking the early guess](early-guess.md), [uneven subgenomes](uneven-subgenomes.md), [measuring afterwards](measuring-afterwards.md), [evaluating by one test](evaluating-by-one-test.md) |
-| Panels | [Saved tables and their matrix](saved-tables.md), [a panel in one command](panel-workflow.md) |
+| Panels | [Saved tables and their matrix](saved-tables.md), [a panel in one command](panel-workflow.md), [checking only the blocks that a lookup reads](sums-of-blocks.md) |
 | Resuming | [One record for each job](one-record.md), [an independent check of it](audit-of-the-record.md), [upgrading](upgrading.md), [Slurm as it is used](slurm-as-it-is-used.md) |
 | The table | [Partitioning by junction](partitioning.md), [its kernels](table-kernels.md), [those against two crates](kernels-against-crates.md), [fewer super-k-mers](sparser-minimizers.md), [hot k-mers](hot-kmers.md), [error k-mers](error-kmers.md) |
 | Thin samples in little memory | [Counting and compacting in stretches](counting-in-stretches.md), [what spilling costs, and a heap of pages](heap-of-pages.md), [where such a job waits, and `query`](waiting-for-the-disk.md) |

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thresh_files::out::{
-    AGP, DOUBTS, ERRORS, KMER_INDEX, KMER_RECORDS, MATRIX, SCAFFOLDS, SEQUENCES, SIZES, large_files_of_assembly,
+    AGP, DOUBTS, ERRORS, KMER_INDEX, KMER_RECORDS, KMER_SUMS, MATRIX, SCAFFOLDS, SEQUENCES, SIZES,
+    large_files_of_assembly,
 };
 use thresh_panel::Panel;
 use thresh_rules::Options;
@@ -83,8 +84,8 @@ impl Task {
             Self::Assemble | Self::AssembleAlong(_) => large_files_of_assembly(options.unitigs, options.gfa),
             Self::Scaffold { .. } => vec![SIZES, SCAFFOLDS, AGP, DOUBTS],
             Self::Evaluate(_) => vec![ERRORS, SEQUENCES],
-            Self::Count { .. } => vec![KMER_RECORDS, KMER_INDEX],
-            Self::Matrix(_) => vec![MATRIX],
+            Self::Count { .. } => vec![KMER_RECORDS, KMER_INDEX, KMER_SUMS],
+            Self::Matrix(_) => vec![MATRIX, KMER_SUMS],
         }
     }
 

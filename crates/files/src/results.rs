@@ -32,6 +32,8 @@ pub const COPIES: &str = "copies.tsv";
 pub const KMER_RECORDS: &str = "kmers.kmc_suf";
 /// The index of those.
 pub const KMER_INDEX: &str = "kmers.kmc_pre";
+/// The checksums of the blocks of a table or a matrix.
+pub const KMER_SUMS: &str = "kmers.sums";
 /// The k-mers of a panel, with the samples that have each. It is the last file of a matrix.
 pub const MATRIX: &str = "kmers.table";
 /// The names of those samples.
@@ -71,7 +73,7 @@ pub(crate) fn is_last(name: &str) -> bool {
 /// Whether a result has the same bytes in every attempt. The reports and the manifest do not.
 pub(crate) fn is_repeatable(name: &str) -> bool {
     [CONTIGS, ALTERNATES, TABLE, SCAFFOLDS, AGP, GRAPH, SPECTRUM, SEQUENCES, ERRORS, COPIES].contains(&name)
-        || [KMER_RECORDS, KMER_INDEX, MATRIX, SAMPLE_NAMES, DOUBTS, SIZES].contains(&name)
+        || [KMER_RECORDS, KMER_INDEX, KMER_SUMS, MATRIX, SAMPLE_NAMES, DOUBTS, SIZES].contains(&name)
 }
 
 /// The id of the assembly that a file of this name is a part of.

@@ -38,10 +38,12 @@ impl Layout {
     pub fn of(&Description { k, kmers, ref contents, .. }: &Description) -> Self {
         match contents {
             Contents::Table { max_count, .. } => Self::of_table(k, kmers, *max_count),
-            Contents::Matrix { samples, .. } => {
-                Self { k, prefix_bases: 0, key_bytes: 8 * k.div_ceil(32), value_bytes: 8 * samples.len().div_ceil(64) }
-            }
+            Contents::Matrix { samples, .. } => Self::of_matrix(k, samples.len()),
         }
+    }
+
+    pub fn of_matrix(k: usize, samples: usize) -> Self {
+        Self { k, prefix_bases: 0, key_bytes: 8 * k.div_ceil(32), value_bytes: 8 * samples.div_ceil(64) }
     }
 
     /// Takes the prefix that makes the two files smallest. A suffix must fill whole bytes.

@@ -8,6 +8,7 @@
 //! | `key`, `layout` | The order of the k-mers, and the bytes of the files |
 //! | `description`, `record` | What `run.json` says of a table or a matrix, its checksum included |
 //! | `reader` | Reads a range of either |
+//! | `sums` | The checksums of its blocks, which let a lookup check only what it reads |
 //! | `count` | A team counts the reads, and sorts their k-mers into a table |
 //! | `sheet`, `panel`, `identity`, `merge` | The list of a matrix's inputs, those inputs, what tells them apart, and how a team merges them |
 //! | `dump` | Prints either as text |
@@ -27,6 +28,7 @@ mod plain;
 mod reader;
 mod record;
 mod sheet;
+mod sums;
 mod upgrade;
 
 use std::io;
@@ -38,7 +40,7 @@ use thresh_pool::{Priority, SpillCell};
 pub use crate::count::{Counted, count};
 pub use crate::description::{Contents, Description, Sample};
 pub use crate::dump::{dump, dump_sequences};
-pub use crate::merge::merge;
+pub use crate::merge::{Merged, merge};
 pub use crate::panel::Panel;
 pub use crate::reader::Saved;
 pub use crate::record::Record;

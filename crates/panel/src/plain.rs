@@ -6,11 +6,12 @@ use std::path::Path;
 
 use fastrand::Rng;
 use thresh_dna::{Kmer, LETTERS, base_of, with_width};
-use thresh_files::out::{KMER_INDEX, KMER_RECORDS, MATRIX, RUN, SAMPLE_NAMES};
+use thresh_files::out::{KMER_INDEX, KMER_RECORDS, KMER_SUMS, MATRIX, RUN, SAMPLE_NAMES};
 
 use crate::description::{Contents, Description, FORMAT, Sample};
 use crate::key::Key;
 use crate::layout::{Layout, matrix_head};
+use crate::sums::records_per_block;
 
 /// The letters of each k-mer, with its count or the words of its row.
 pub type Records = BTreeMap<Vec<u8>, Vec<u64>>;
@@ -49,9 +50,25 @@ pub fn matrix_bytes(k: usize, samples: usize, records: &Records) -> Vec<u8> {
     matrix_head(k, samples).into_iter().chain(words.flat_map(u64::to_le_bytes)).collect()
 }
 
+pub fn sums_bytes(description: &Description, records: &Records) -> Vec<u8> {
+    let (k, bound) = (description.k, u64::MAX / records_per_block(Layout::of(description)));
+    let (mut words, mut checksum) = (vec![0; k.div_ceil(32) + 2], 0_u32);
+    for (record, (kmer, values)) in (0..).zip(records) {
+        if digest(k, kmer, values) <= bound {
+            words.extend(kmer.rchunks(32).map(number).chain([record, checksum.into()]));
+        }
+        checksum = checksum.wrapping_add(digest(k, kmer, values) as u32);
+    }
+    words.extend(vec![u64::MAX; k.div_ceil(32)].into_iter().chain([records.len() as u64, checksum.into()]));
+    words.into_iter().flat_map(u64::to_le_bytes).collect()
+}
+
+fn digest(k: usize, kmer: &[u8], values: &[u64]) -> u64 {
+    with_width!(k, W => Key::of(Kmer::<W>::from_letters(kmer).unwrap(), k).digest(values))
+}
+
 pub fn describe(k: usize, contents: Contents, records: &Records) -> Description {
-    let digest = |(kmer, values): (&Vec<u8>, &Vec<u64>)| with_width!(k, W => Key::of(Kmer::<W>::from_letters(kmer).unwrap(), k).digest(values) as u32);
-    let checksum = records.iter().map(digest).fold(0, u32::wrapping_add);
+    let checksum = records.iter().map(|(kmer, values)| digest(k, kmer, values) as u32).fold(0, u32::wrapping_add);
     Description { format: FORMAT, k, kmers: records.len() as u64, checksum, contents }
 }
 
@@ -62,6 +79,7 @@ pub fn save(folder: &Path, k: usize, contents: Contents, records: &Records) {
     let mut run = serde_json::to_value(&description).unwrap();
     run["thresholds_checksum"] = description.thresholds_checksum().into();
     write(RUN, run.to_string().into());
+    write(KMER_SUMS, sums_bytes(&description, records));
     let Contents::Table { min_count, max_count, .. } = description.contents else {
         write(SAMPLE_NAMES, description.names().into());
         return write(MATRIX, matrix_bytes(k, description.samples().len(), records));

@@ -3,10 +3,10 @@
 //! The files may hold anything. Whatever is wrong with them gives an error of the kind [`ErrorKind::InvalidData`], at once or
 //! when the [`Totals`] of all ranges are compared with the description. Any other error may be this host's alone.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::ops::{AddAssign, Range};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -110,7 +110,8 @@ impl Saved {
 
     /// Whether this host finds that one of its files is not there.
     pub(crate) fn is_gone(&self) -> bool {
-        self.open().is_err_and(|error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory))
+        let is_absent = |error: io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+        self.files().any(|path| path.metadata().is_err_and(is_absent))
     }
 
     pub(crate) fn open(&self) -> io::Result<Reader<'_>> {
@@ -122,8 +123,11 @@ impl Saved {
 
     /// Fails unless these are the totals of the records that were written.
     pub(crate) fn verify(&self, totals: Totals) -> io::Result<()> {
-        let Description { kmers, checksum, .. } = self.description;
-        if totals == (Totals { kmers, checksum }) { Ok(()) } else { Err(self.damage()) }
+        if totals == self.totals() { Ok(()) } else { Err(self.damage()) }
+    }
+
+    pub(crate) fn totals(&self) -> Totals {
+        Totals { kmers: self.description.kmers, checksum: self.description.checksum }
     }
 
     pub(crate) fn damage(&self) -> io::Error {
@@ -143,17 +147,21 @@ pub(crate) fn unreadable(path: &Path, error: io::Error) -> io::Error {
 }
 
 /// A file whose errors name it.
-struct Source {
+pub(crate) struct Source {
     file: File,
     path: PathBuf,
 }
 
 impl Source {
-    fn open(path: PathBuf) -> io::Result<Self> {
+    pub fn open(path: PathBuf) -> io::Result<Self> {
         Ok(Self { file: open(&path)?, path })
     }
 
-    fn read(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    pub fn len(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(|error| unreadable(&self.path, error))?.len())
+    }
+
+    pub fn read(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_exact_at(bytes, offset).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => self.flaw("is cut short"),
             _ => unreadable(&self.path, error),
@@ -162,7 +170,7 @@ impl Source {
 
     /// Fails unless the file has this head and this tail, with so many bytes between them.
     fn check_frame(&self, head: &[u8], body: u128, tail: &[u8]) -> io::Result<()> {
-        let found = self.file.metadata().map_err(|error| unreadable(&self.path, error))?.len();
+        let found = self.len()?;
         let expected = body + (head.len() + tail.len()) as u128;
         if expected != found.into() {
             let flaw = if expected > found.into() { "is cut short" } else { "is too long" };
@@ -225,7 +233,7 @@ impl<const W: usize> Block<W> {
 /// The open files of a table or a matrix.
 pub(crate) struct Reader<'a> {
     pub saved: &'a Saved,
-    layout: Layout,
+    pub layout: Layout,
     /// The offset of the first record.
     start: u64,
     records: Source,
@@ -238,6 +246,13 @@ impl Reader<'_> {
         let time =
             |it: &Source| it.file.metadata().and_then(|it| it.modified()).map_err(|error| unreadable(&it.path, error));
         self.index.iter().chain([&self.records]).map(time).collect()
+    }
+
+    /// Fails unless the open records are still the ones in their folder.
+    pub fn ensure_in_place(&self) -> io::Result<()> {
+        let Source { file, path } = &self.records;
+        let inode = |found: io::Result<Metadata>| found.map(|it| it.ino()).map_err(|error| unreadable(path, error));
+        if inode(file.metadata())? == inode(path.metadata())? { Ok(()) } else { Err(self.saved.damage()) }
     }
 
     fn check_frames(&self) -> io::Result<()> {
@@ -282,7 +297,12 @@ impl Reader<'_> {
         if keys.start > keys.end || records.start > records.end {
             return Err(self.saved.damage());
         }
-        Ok(Span { records, prefixes: [keys.start, keys.end].map(|key| self.layout.prefix_of(key)) })
+        Ok(self.span(records, keys.clone()))
+    }
+
+    /// Describes some records, whose keys lie within these or at their end.
+    pub fn span<const W: usize>(&self, records: Range<u64>, keys: Range<Key<W>>) -> Span {
+        Span { records, prefixes: [keys.start, keys.end].map(|key| self.layout.prefix_of(key)) }
     }
 
     /// Gives a key that parts a range evenly, given its records. There must be two at least.

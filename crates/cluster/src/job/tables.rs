@@ -23,6 +23,5 @@ pub(super) fn count(
 
 pub(super) fn merge(publisher: &Publisher, reads: &Reads, stages: &Context, panel: &Panel) -> Result<()> {
     let refuse = |reason| publisher.out.reporter.fail(Outcome::BadInput(reason));
-    let (matrix, rows) = thresh_panel::merge(stages.team, stages.progress, panel, refuse)?;
-    publisher.publish_matrix(reads, &matrix, &rows)
+    publisher.publish_matrix(reads, &thresh_panel::merge(stages.team, stages.progress, panel, refuse)?)
 }

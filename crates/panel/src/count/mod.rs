@@ -15,14 +15,14 @@ use thresh_exchange::Result;
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules, SpectrumPeak};
 
 use self::singletons::Singletons;
-use self::sort::{Solids, sort};
+use self::sort::{Solids, Sorted, sort};
 use crate::description::{Contents, Description, FORMAT};
 use crate::layout::{INDEX_MARK, Layout, RECORDS_MARK};
 use crate::{Pieces, Refusal};
 
 const SORT: Phase = Phase::named("sort");
 
-/// A table, of whose two files this node has one range each.
+/// A table, of whose three files this node has one range each.
 pub struct Counted {
     /// That of the whole table.
     pub description: Description,
@@ -36,6 +36,8 @@ pub struct Counted {
     pub index: Pieces,
     /// `kmers.kmc_suf`.
     pub records: Pieces,
+    /// `kmers.sums`.
+    pub sums: Pieces,
 }
 
 /// Makes the table of the reads, with the k and the threshold of the options. The whole team must call this.
@@ -71,7 +73,7 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     context.enter(k, SORT);
     let total_count = spectrum.rows_in(min_count..).map(|(count, kmers)| count.min(max_count.into()) * kmers).sum();
     let (layout, solids) = (Layout::of_table(k, kmers, max_count), Solids { lists, min_count, max_count, total_count });
-    let (totals, index, records) = with_width!(k, W => sort::<W>(context, &solids, layout, kmers))?;
+    let Sorted { totals, index, records, sums } = with_width!(k, W => sort::<W>(context, &solids, layout, kmers))?;
     let is_in_doubt = context.options.min_count == Some(1) && !singletons.is_sure;
     let contents = Contents::Table { min_count, max_count, auto_min_count, is_in_doubt };
     Ok(Ok(Counted {
@@ -79,6 +81,7 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
         is_thin: min_count.max(auto_min_count) > 1 && (are_singletons_true || lacks_peak),
         has_copies: times > 1,
         spectrum,
+        sums,
         index: Pieces::of_file(team, INDEX_MARK, index, &layout.index_tail(kmers, min_count, max_count))?,
         records: Pieces::of_file(team, RECORDS_MARK, records, RECORDS_MARK)?,
     }))

@@ -20,6 +20,7 @@ use crate::Pieces;
 use crate::key::Key;
 use crate::layout::Layout;
 use crate::reader::Totals;
+use crate::sums::{self, Summed, Summer};
 
 /// A bucket should have about so many bytes, so that it is sorted in the cache.
 const BUCKET_BYTES: u64 = 1 << 20;
@@ -45,13 +46,18 @@ pub(super) struct Solids {
     pub total_count: u64,
 }
 
-/// Gives the totals of the whole table, and the index and the records of each of this node's buckets.
-pub(super) fn sort<const W: usize>(
-    context: &Context,
-    solids: &Solids,
-    layout: Layout,
-    kmers: u64,
-) -> Result<(Totals, Vec<Pieces>, Vec<Pieces>)> {
+/// What this node has of a table.
+pub(super) struct Sorted {
+    /// Those of the whole table.
+    pub totals: Totals,
+    /// The index and the records of each of its buckets.
+    pub index: Vec<Pieces>,
+    pub records: Vec<Pieces>,
+    /// Its range of `kmers.sums`.
+    pub sums: Pieces,
+}
+
+pub(super) fn sort<const W: usize>(context: &Context, solids: &Solids, layout: Layout, kmers: u64) -> Result<Sorted> {
     let team = context.team;
     let passes = Passes::agree(team, kmers * size_of::<(Key<W>, u64)>() as u64 / team.size() as u64)?;
     context.progress.expect(passes.count * (solids.lists.len() + passes.buckets));
@@ -59,7 +65,7 @@ pub(super) fn sort<const W: usize>(
     let buckets = BucketLayout::with_buckets(team, passes.buckets);
 
     let (mut sent, mut written, mut index, mut records) = (Vec::new(), Totals::default(), Vec::new(), Vec::new());
-    let mut total_count = 0;
+    let (mut total_count, mut summed) = (0, Vec::new());
     for pass in 0..passes.count {
         let (to_ranks, inbox) = send(context, solids, &bounds, (passes, pass), buckets)?;
         let add = |a: Vec<Totals>, b: Vec<_>| a.into_iter().zip(b).map(|(a, b)| a.plus(b)).collect();
@@ -71,8 +77,9 @@ pub(super) fn sort<const W: usize>(
             let keys = bounds.of_bucket((team.rank() * passes.count + pass) * passes.buckets + bucket);
             encode(team, layout, inbox.take(bucket)?, keys, first).inspect(|_| context.progress.advance())
         })?;
-        for ((totals, count), of_index, of_records) in encoded {
-            (written, total_count) = (written.plus(totals), total_count + count);
+        for ((sums, count), of_index, of_records) in encoded {
+            (written, total_count) = (written.plus(sums.totals), total_count + count);
+            summed.push(sums);
             index.push(of_index);
             records.push(of_records);
         }
@@ -81,7 +88,7 @@ pub(super) fn sort<const W: usize>(
     let (written, total_count) = team.all_reduce((written, total_count), |a, b| (a.0.plus(b.0), a.1 + b.1))?;
     context.verify("the k-mers of the table", written, Totals { kmers, ..sent })?;
     context.verify("the counts of the table", total_count, solids.total_count)?;
-    Ok((written, index, records))
+    Ok(Sorted { totals: written, index, records, sums: sums::file::<W>(team, summed)? })
 }
 
 /// How a node's range of the k-mers is divided. The buckets of the team ascend by rank, then by pass.
@@ -136,7 +143,7 @@ fn send<const W: usize>(
     Ok((all.into_inner(), inbox))
 }
 
-/// Sorts a bucket that has these keys, and whose first record has this number. Gives its totals with the sum of its
+/// Sorts a bucket that has these keys, and whose first record has this number. Gives its checksums with the sum of its
 /// counts, its index and its records.
 fn encode<const W: usize>(
     team: &Team,
@@ -144,12 +151,12 @@ fn encode<const W: usize>(
     bucket: Bucket,
     keys: Range<Key<W>>,
     first_record: u64,
-) -> Result<((Totals, u64), Pieces, Pieces)> {
+) -> Result<((Summed, u64), Pieces, Pieces)> {
     let _entries = team.pool().reserve(12 * bucket.words())?;
     let entries = sorted(bucket, layout.k, &keys);
-    let (totals, records) = encode_records(team, layout, &entries)?;
+    let (summed, records) = encode_records(team, layout, &entries)?;
     let count = entries.iter().map(|&(_, count)| count).sum();
-    Ok(((totals, count), encode_index(team, layout, &entries, keys, first_record)?, records))
+    Ok(((summed, count), encode_index(team, layout, &entries, keys, first_record)?, records))
 }
 
 /// Deals the entries out to about as many groups by their first 32 bases, which leaves few of them out of order.
@@ -187,12 +194,13 @@ fn encode_records<const W: usize>(
     team: &Team,
     layout: Layout,
     entries: &[(Key<W>, u64)],
-) -> io::Result<(Totals, Pieces)> {
-    let (totals, mut pieces) = (entries.iter().map(|&(key, count)| Totals::of(key, &[count])), Pieces::default());
+) -> io::Result<(Summed, Pieces)> {
+    let (mut summer, mut pieces) = (Summer::new(layout), Pieces::default());
+    entries.iter().for_each(|&(key, count)| summer.add(key, &[count]));
     for entries in entries.chunks(BUCKET_BYTES as usize / layout.record_bytes()) {
         pieces.push(team, layout.encode_counts(entries))?;
     }
-    Ok((totals.fold(Totals::default(), Totals::plus), pieces))
+    Ok((summer.finish(team)?, pieces))
 }
 
 /// A bucket has the entries of the prefixes whose least possible key is among its `keys`.

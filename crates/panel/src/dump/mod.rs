@@ -3,7 +3,8 @@
 //! A line ends with a k-mer, a tab, and its count or a 0 or 1 for each sample. All threads make text, a megabyte or so each,
 //! and that is written in order.
 //!
-//! The files are opened once, and are compared with their checksum before the first line is printed.
+//! The files are opened once, and nothing is printed before it has been compared with a checksum. A lookup checks the blocks that it reads, if
+//! the folder has their [sums](crate::sums). Otherwise all records are checked first.
 
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
@@ -16,15 +17,15 @@ use thresh_reads::InputError;
 use crate::description::Contents;
 use crate::key::{Key, write_letters};
 use crate::reader::{Block, Reader, Saved, Totals};
+use crate::sums::{Cursor, Sums};
 
 /// One task makes about so much text.
 const TEXT_BYTES: usize = 1 << 20;
 /// K-mers of sequences are gathered until their lines take about so many bytes. The more there are, the more share a read.
 const LOOKUP_BYTES: usize = 64 << 20;
 /// One task looks up so many of them.
-const LOOKUPS_PER_TASK: usize = 4 << 10;
-/// So many keys share one read if the records between them have at most so many words. Otherwise each is searched for.
-const KEYS_PER_READ: usize = 256;
+const LOOKUPS_PER_TASK: usize = 256;
+/// Without sums, those share one read if the records between them have at most so many words. Otherwise each is searched for.
 const WORDS_PER_READ: usize = 128 << 10;
 
 /// Prints every k-mer, in alphabetical order.
@@ -33,7 +34,8 @@ pub fn dump(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
 }
 
 fn dump_all<const W: usize>(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
-    let (files, form) = (Verified::open::<W>(saved)?, Form::of(saved));
+    let (files, form) = (Files::open(saved)?, Form::of(saved));
+    files.verify::<W>()?;
     let spell = |key: Key<W>, values: &[u64], text: &mut Vec<u8>| {
         key.write_letters(form.k, text);
         form.end_line(values, text);
@@ -41,17 +43,20 @@ fn dump_all<const W: usize>(saved: &Saved, out: &mut impl Write) -> io::Result<(
     read_through(&files.reader, spell, |texts| files.print(texts, out))
 }
 
-/// Open files that have been compared with their checksum.
-struct Verified<'a> {
+/// Open files, and when they had last been written to.
+struct Files<'a> {
     reader: Reader<'a>,
     times: Vec<SystemTime>,
 }
 
-impl<'a> Verified<'a> {
-    fn open<const W: usize>(saved: &'a Saved) -> io::Result<Self> {
+impl<'a> Files<'a> {
+    fn open(saved: &'a Saved) -> io::Result<Self> {
         let reader = saved.open()?;
-        let times = reader.times()?;
-        read_through::<W>(&reader, |_, _, _| (), |_| Ok(())).map(|()| Self { reader, times })
+        Ok(Self { times: reader.times()?, reader })
+    }
+
+    fn verify<const W: usize>(&self) -> io::Result<()> {
+        read_through::<W>(&self.reader, |_, _, _| (), |_| Ok(()))
     }
 
     /// Prints what has been read, unless the files have been overwritten meanwhile, as by `cp`.
@@ -112,7 +117,11 @@ fn look_up_all<const W: usize, E: From<InputError> + From<io::Error>>(
     sequences: &Path,
     out: &mut impl Write,
 ) -> Result<(), E> {
-    let (files, form, mut asked) = (Verified::open::<W>(saved)?, Form::of(saved), Lookups::<W>::default());
+    let (files, form, mut asked) = (Files::open(saved)?, Form::of(saved), Lookups::<W>::default());
+    let sums = Sums::open(&files.reader)?;
+    if sums.is_none() {
+        files.verify::<W>()?;
+    }
     thresh_reads::for_each_record(sequences, |name, letters| {
         if name.is_empty() {
             let flaw = format!("{} has a sequence without a name; put one right after each `>`", sequences.display());
@@ -130,12 +139,12 @@ fn look_up_all<const W: usize, E: From<InputError> + From<io::Error>>(
             asked.kmers.push((asked.names.len() - 1, end + 1 - form.k, kmer));
             asked.bytes += name.len() + form.line_bytes();
             if asked.bytes >= LOOKUP_BYTES {
-                std::mem::take(&mut asked).answer(&files, out)?;
+                std::mem::take(&mut asked).answer(&files, sums.as_ref(), out)?;
             }
         }
         Ok::<_, E>(())
     })?;
-    Ok(asked.answer(&files, out)?)
+    Ok(asked.answer(&files, sums.as_ref(), out)?)
 }
 
 /// K-mers that are looked up together.
@@ -149,7 +158,7 @@ struct Lookups<const W: usize> {
 }
 
 impl<const W: usize> Lookups<W> {
-    fn answer(self, files: &Verified, out: &mut impl Write) -> io::Result<()> {
+    fn answer(self, files: &Files, sums: Option<&Sums<W>>, out: &mut impl Write) -> io::Result<()> {
         let (reader, form) = (&files.reader, Form::of(files.reader.saved));
         let (Self { names, kmers, .. }, k, words) = (self, form.k, form.samples.map_or(1, |it| it.div_ceil(64)));
         let mut sorted =
@@ -157,18 +166,21 @@ impl<const W: usize> Lookups<W> {
         sorted.par_sort_unstable();
         let (mut values, mut places) = (vec![0; kmers.len() * words], vec![0; kmers.len()]);
         let tasks = sorted.par_chunks(LOOKUPS_PER_TASK).zip(values.par_chunks_mut(LOOKUPS_PER_TASK * words));
-        tasks.try_for_each_init(Block::default, |block, (keys, values)| {
-            for (at, (&(key, _), values)) in keys.iter().zip(values.chunks_mut(words)).enumerate() {
-                if at % KEYS_PER_READ == 0 {
-                    let span = reader.find(&(key..keys[keys.len().min(at + KEYS_PER_READ) - 1].0), block)?;
-                    if span.len() * (W + words) <= WORDS_PER_READ {
-                        reader.read(&span, block)?;
-                    }
+        tasks.try_for_each_init(Cursor::default, |cursor, (keys, values)| {
+            if sums.is_none() {
+                let span = reader.find(&(keys[0].0..keys[keys.len() - 1].0), &mut cursor.block)?;
+                if span.len() * (W + words) <= WORDS_PER_READ {
+                    reader.read(&span, &mut cursor.block)?;
                 }
-                if !block.spans(key) {
-                    reader.read_around(key, block)?;
+            }
+            for (&(key, _), values) in keys.iter().zip(values.chunks_mut(words)) {
+                match sums {
+                    Some(_) if cursor.keys.as_ref().is_some_and(|keys| keys.contains(&key)) => {}
+                    Some(sums) => sums.read_block(reader, key, cursor)?,
+                    None if cursor.block.spans(key) => {}
+                    None => _ = reader.read_around(key, &mut cursor.block)?,
                 }
-                block.get(key).inspect(|found| values.copy_from_slice(found));
+                cursor.block.get(key).inspect(|found| values.copy_from_slice(found));
             }
             io::Result::Ok(())
         })?;

@@ -6,6 +6,8 @@ use std::fs;
 use fastrand::Rng;
 use tempfile::TempDir;
 
+use thresh_files::out::KMER_SUMS;
+
 use super::*;
 use crate::plain::{self, Records, canonical};
 
@@ -60,6 +62,12 @@ impl Drawn {
         [self.records.keys().map(|kmer| self.line(kmer)).collect(), asked]
     }
 
+    fn looked_up(&self) -> Result<String, Box<dyn Error>> {
+        let (saved, mut text) = (Saved::at(self.folder.path())?, Vec::new());
+        dump_sequences::<Box<dyn Error>>(&saved, &self.folder.path().join("asked.fa"), &mut text)?;
+        Ok(String::from_utf8(text)?)
+    }
+
     fn dumps(&self) -> Result<[String; 2], Box<dyn Error>> {
         let (saved, mut all, mut asked) = (Saved::at(self.folder.path())?, Vec::new(), Vec::new());
         let looked_up = dump_sequences(&saved, &self.folder.path().join("asked.fa"), &mut asked);
@@ -73,6 +81,8 @@ fn whatever_was_saved_is_printed() {
     for seed in 0..150 {
         let drawn = Drawn::new(&mut Rng::with_seed(seed), &[0, 1, 2, 129, 3000, 3000, 30_000]);
         assert!(drawn.dumps().unwrap() == drawn.expected(), "seed {seed}");
+        fs::remove_file(drawn.folder.path().join(KMER_SUMS)).unwrap();
+        assert!(drawn.looked_up().unwrap() == drawn.expected()[1], "seed {seed}, without sums");
     }
 }
 
@@ -117,6 +127,46 @@ fn any_damage_is_an_error_that_names_the_folder() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_lookup_among_damaged_blocks_or_sums_is_right_or_an_error() {
+    let mut outcomes = [0, 0];
+    for seed in 0..500 {
+        let mut rng = Rng::with_seed(seed);
+        let drawn = Drawn::new(&mut rng, &[1, 300, 3000]);
+        let saved = Saved::at(drawn.folder.path()).unwrap();
+        let path = rng.choice(Vec::from_iter(saved.files().take(1).chain([saved.folder.join(KMER_SUMS)]))).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        let (at, end) = (rng.usize(..bytes.len()), bytes.len());
+        match rng.usize(..4) {
+            0 => bytes[at..end.min(at + 40)].fill(rng.choice([0, 255]).unwrap()),
+            1 => bytes.copy_within(at..end.min(at + 24), at.saturating_sub(24)),
+            _ => bytes[at] ^= 1 << rng.u8(..8),
+        }
+        fs::write(&path, &bytes).unwrap();
+        let text = drawn.looked_up().ok();
+        outcomes[usize::from(text.is_some())] += 1;
+        assert!(text.is_none_or(|text| text == drawn.expected()[1]), "seed {seed}");
+    }
+    assert!(outcomes.iter().all(|&times| times > 50), "{outcomes:?}");
+}
+
+#[test]
+fn a_lookup_does_not_read_the_other_blocks() {
+    let (folder, mut rng) = (TempDir::new().unwrap(), Rng::with_seed(1));
+    let records = Records::from_iter(plain::draw_kmers(&mut rng, 31, 50_000).into_iter().map(|kmer| (kmer, vec![7])));
+    plain::save(folder.path(), 31, plain::table(255), &records);
+    let (saved, asked) = (Saved::at(folder.path()).unwrap(), String::from_utf8_lossy(records.keys().nth(100).unwrap()));
+    fs::write(folder.path().join("asked.fa"), format!(">a\n{asked}\n")).unwrap();
+    let path = saved.files().next().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let end = bytes.len() - 4;
+    bytes[end / 4..end].fill(0);
+    fs::write(path, bytes).unwrap();
+    let mut text = Vec::new();
+    dump_sequences::<Box<dyn Error>>(&saved, &folder.path().join("asked.fa"), &mut text).unwrap();
+    assert_eq!(String::from_utf8(text).unwrap(), format!("a\t1\t{asked}\t7\n"));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Merges tables and unfiltered matrices into one matrix.
 //!
 //! The keys are cut into ranges that have equal shares of the largest input. Each node takes consecutive ranges, so no k-mer
-//! travels. A task reads its range of one input after another, and so has only two files open however many samples there are.
+//! travels. A task reads its range of one input after another. As many inputs stay open as the process has descriptors for.
 //! If a range has more k-mers than a thread has room for, as where the samples are not alike, it is halved.
 //!
 //! Every record is read once, and each input is compared with its checksum before anything is published. So are the bits of
@@ -14,6 +14,7 @@ use std::num::Wrapping;
 use std::ops::Range;
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use thresh_assembly::{Phase, Progress};
 use thresh_dna::with_width;
 use thresh_exchange::{Interrupted, Result, Team};
@@ -21,9 +22,10 @@ use thresh_exchange::{Interrupted, Result, Team};
 use self::lists::{Entry, Lists, weigh};
 use crate::description::{Contents, Description, FORMAT, Sample};
 use crate::key::Key;
-use crate::layout::matrix_head;
+use crate::layout::{Layout, matrix_head};
 use crate::panel::{Input, Panel};
 use crate::reader::{Block, Reader, Span, Totals};
+use crate::sums::{self, Summed, Summer};
 use crate::{Pieces, Refusal};
 
 const MERGE: Phase = Phase::named("merge");
@@ -37,15 +39,27 @@ const POOL_PER_ROOM: usize = 4;
 const USUAL_GROWTH: usize = 5;
 /// Rows are kept in pieces of about this size.
 const PIECE_BYTES: usize = 2 << 20;
+/// So many of the process's descriptors are allowed for each input that stays open. It takes up to two, and connections need the rest.
+const DESCRIPTORS_PER_OPEN_INPUT: u64 = 4;
 
-/// Gives the description of the whole matrix, and this node's range of its file. The whole team must call this. `refuse` ends the
+/// A matrix, of whose two files this node has one range each.
+pub struct Merged {
+    /// That of the whole matrix.
+    pub description: Description,
+    /// `kmers.table`.
+    pub rows: Pieces,
+    /// `kmers.sums`.
+    pub sums: Pieces,
+}
+
+/// Makes the matrix of a panel. The whole team must call this. `refuse` ends the
 /// job because an input is damaged.
 pub fn merge(
     team: &Team,
     progress: &dyn Progress,
     panel: &Panel,
     refuse: impl Fn(Refusal) -> Interrupted + Sync,
-) -> Result<(Description, Pieces)> {
+) -> Result<Merged> {
     progress.enter(panel.k(), MERGE);
     ensure_none_is_gone(team, panel, &refuse)?;
     let own_room =
@@ -72,13 +86,19 @@ fn merge_within(
     progress: &dyn Progress,
     panel: &Panel,
     refuse: impl Fn(Refusal) -> Interrupted + Sync,
-) -> Result<(Description, Pieces)> {
+) -> Result<Merged> {
     let blame = |error: io::Error| match error.kind() {
         ErrorKind::InvalidData => refuse(error.to_string()),
         _ => Interrupted::Local(error.to_string()),
     };
-    let merger = Merger { team, progress, panel, words: panel.samples().div_ceil(64), room, blame: &blame };
+    let most_open = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_PER_OPEN_INPUT;
+    let open = panel.inputs.iter().take(most_open as usize).map(|input| input.saved.open());
+    let open = open.collect::<io::Result<_>>().map_err(blame)?;
+    let merger = Merger { team, progress, panel, open, words: panel.samples().div_ceil(64), room, blame: &blame };
     let (sums, rows) = with_width!(panel.k(), W => merger.merge_own_ranges::<W>())?;
+    // A matrix of tables that have been moved or replaced meanwhile would not be what the sheet now says.
+    merger.open.iter().try_for_each(Reader::ensure_in_place).map_err(blame)?;
+    let (rows, summed): (Vec<_>, Vec<_>) = rows.into_iter().map(|Rows { bytes, summed }| (bytes, summed)).unzip();
 
     let Sums { read, written: Totals { kmers, checksum } } = team.all_reduce(sums, Sums::plus)?;
     let mut samples = Vec::new();
@@ -89,7 +109,15 @@ fn merge_within(
     let rows = Pieces::of_file(team, &matrix_head(panel.k(), samples.len()), rows, &[])?;
     let tables = panel.inputs.iter().flat_map(|input| input.saved.tables()).collect();
     let contents = Contents::Matrix { min_samples: panel.min_samples, samples, tables };
-    Ok((Description { format: FORMAT, k: panel.k(), kmers, checksum, contents }, rows))
+    let sums = with_width!(panel.k(), W => sums::file::<W>(team, summed.into_iter().flatten().collect()))?;
+    Ok(Merged { description: Description { format: FORMAT, k: panel.k(), kmers, checksum, contents }, rows, sums })
+}
+
+/// The rows of a range.
+#[derive(Default)]
+struct Rows {
+    bytes: Pieces,
+    summed: Vec<Summed>,
 }
 
 /// What some ranges have held.
@@ -116,6 +144,8 @@ struct Merger<'a> {
     team: &'a Team,
     progress: &'a dyn Progress,
     panel: &'a Panel,
+    /// The first inputs.
+    open: Vec<Reader<'a>>,
     /// The words of bits in a row.
     words: usize,
     /// The bytes that the lists of one thread may take.
@@ -132,19 +162,27 @@ enum Reading<T, const W: usize> {
 }
 
 impl Merger<'_> {
-    fn merge_own_ranges<const W: usize>(&self) -> Result<(Sums, Vec<Pieces>)> {
+    fn with_reader<T>(&self, input: usize, read: impl FnOnce(&Reader) -> io::Result<T>) -> Result<T> {
+        match self.open.get(input) {
+            Some(reader) => read(reader),
+            None => self.panel.inputs[input].saved.open().and_then(|reader| read(&reader)),
+        }
+        .map_err(self.blame)
+    }
+
+    fn merge_own_ranges<const W: usize>(&self) -> Result<(Sums, Vec<Rows>)> {
         let (team, inputs) = (self.team, &self.panel.inputs);
-        let largest =
-            inputs.iter().map(|it| &it.saved).max_by_key(|it| it.description.kmers).expect("there are inputs");
+        let sizes = inputs.iter().map(|it| it.saved.description.kmers).enumerate();
+        let (largest, kmers) = sizes.max_by_key(|&(_, kmers)| kmers).expect("there are inputs");
         let entries = LIST_BYTES.min(self.room / self.words / USUAL_GROWTH).div_ceil(size_of::<Entry<W>>());
-        let own_ranges = largest.description.kmers.div_ceil((entries * team.size()) as u64).max(1);
+        let own_ranges = kmers.div_ceil((entries * team.size()) as u64).max(1);
         self.progress.expect(own_ranges as usize * inputs.len());
 
         let blank = Sums { read: vec![Default::default(); inputs.len()], written: Totals::default() };
-        let rows = Vec::from_iter((0..own_ranges).map(|_| Mutex::new(Pieces::default())));
+        let rows = Vec::from_iter((0..own_ranges).map(|_| Mutex::new(Rows::default())));
         let merge_range = |(block, sums): &mut (Block<W>, Sums), range: usize| {
             let (number, ranges) = (team.rank() as u64 * own_ranges + range as u64, team.size() as u64 * own_ranges);
-            let mut pending = vec![largest.open().and_then(|it| it.share(number, ranges)).map_err(self.blame)?];
+            let mut pending = vec![self.with_reader(largest, |it| it.share(number, ranges))?];
             while let Some(keys) = pending.pop() {
                 match self.merge(&keys, block, &mut rows[range].lock())? {
                     Reading::Done(more) => sums.add(&more),
@@ -163,13 +201,15 @@ impl Merger<'_> {
         &self,
         keys: &Range<Key<W>>,
         block: &mut Block<W>,
-        rows: &mut Pieces,
+        rows: &mut Rows,
     ) -> Result<Reading<Sums, W>> {
         let (inputs, mut lists, mut read, mut column) = (&self.panel.inputs, Lists::new(self.words), Vec::new(), 0);
         let mut balance = Wrapping(0);
-        for input in inputs {
+        for (number, input) in inputs.iter().enumerate() {
             self.team.check()?;
-            match self.add(input, column, keys, block, (&mut lists, &mut balance)).map_err(self.blame)? {
+            match self.with_reader(number, |reader| {
+                self.add((input, reader), column, keys, block, (&mut lists, &mut balance))
+            })? {
                 Reading::Done(sums) => read.push(sums),
                 Reading::TooLarge(middle) => {
                     self.progress.expect(read.len() + inputs.len());
@@ -180,26 +220,30 @@ impl Merger<'_> {
             self.progress.advance();
         }
 
-        let (mut bytes, mut written, least) = (Vec::new(), Totals::default(), self.panel.min_samples);
+        let (mut bytes, least) = (Vec::new(), self.panel.min_samples);
+        let mut summer = Summer::new(Layout::of_matrix(self.panel.k(), column));
         lists.for_each_row(|key, row| {
             balance -= row.iter().enumerate().map(|(word, &bits)| weigh(word, (key, bits))).sum::<Wrapping<_>>();
             let present = || row.iter().map(|word| word.count_ones() as usize).sum();
             if least == 0 || (least..=column - least).contains(&present()) {
-                written += Totals::of(key, row);
+                summer.add(key, row);
                 bytes.extend_from_slice(key.0.0.map(u64::to_le_bytes).as_flattened());
                 for word in row {
                     bytes.extend_from_slice(&word.to_le_bytes());
                 }
             }
             let is_full = bytes.len() + 8 * (W + row.len()) > PIECE_BYTES;
-            if is_full { rows.push(self.team, std::mem::take(&mut bytes)) } else { Ok(()) }
+            if is_full { rows.bytes.push(self.team, std::mem::take(&mut bytes)) } else { Ok(()) }
         })?;
         if balance.0 != 0 {
             let complaint =
                 "the rows of the matrix do not add up to its tables; this is a bug or faulty memory: report it";
             return Err(Interrupted::Local(complaint.to_owned()));
         }
-        rows.push(self.team, bytes)?;
+        let summed = summer.finish(self.team)?;
+        let written = summed.totals;
+        rows.bytes.push(self.team, bytes)?;
+        rows.summed.push(summed);
         Ok(Reading::Done(Sums { read, written }))
     }
 
@@ -207,7 +251,7 @@ impl Merger<'_> {
     /// Gives its part of [`Sums::read`].
     fn add<const W: usize>(
         &self,
-        Input { saved, samples }: &Input,
+        (Input { saved, samples }, reader): (&Input, &Reader),
         column: usize,
         keys: &Range<Key<W>>,
         block: &mut Block<W>,
@@ -215,7 +259,6 @@ impl Merger<'_> {
     ) -> io::Result<Reading<(Totals, u64), W>> {
         // A record is held as bytes, as words and in lists.
         let most_records = self.room / (3 * size_of::<Entry<W>>() * samples.len().div_ceil(64));
-        let reader = saved.open()?;
         let span = reader.find(keys, block)?;
         if span.len() > most_records.max(1) {
             return reader.middle(keys, &span).map(Reading::TooLarge);
@@ -228,7 +271,7 @@ impl Merger<'_> {
             is_within.then(|| lists.add(word, list)).ok_or_else(|| saved.damage())
         };
         let (totals, present) = if let Contents::Table { .. } = saved.description.contents {
-            let (totals, list) = present_in(&reader, &span, block, samples[0].min_count, 1 << shift)?;
+            let (totals, list) = present_in(reader, &span, block, samples[0].min_count, 1 << shift)?;
             let present = list.len();
             add(first_word, list)?;
             (totals, present)

@@ -78,13 +78,15 @@ fn a_matrix_is_the_plain_one_for_any_batches_nodes_and_room() {
         let (panel, tables) = draw_panel(&mut rng, folder.path(), samples);
         let (nodes, room) = (rng.usize(1..5), rng.choice([4 << 10, 64 << 10, ROOM_BYTES.end]).unwrap());
         let results = Team::run_in_memory(nodes, 2, |team| {
-            let (description, rows) = merge_within(room, team, &units, &panel, Interrupted::Local).unwrap();
-            ((description.kmers, description.checksum), rows.text().to_vec().unwrap())
+            let Merged { description, rows, sums } =
+                merge_within(room, team, &units, &panel, Interrupted::Local).unwrap();
+            ((description.kmers, description.checksum), (rows.text().to_vec().unwrap(), sums.text().to_vec().unwrap()))
         });
-        let (totals, bytes): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        let (totals, (bytes, sums)): (Vec<_>, (Vec<_>, Vec<_>)) = results.into_iter().unzip();
         let rows = plain_merge(&tables, panel.min_samples);
         assert!(bytes.concat() == plain::matrix_bytes(panel.k(), samples, &rows), "seed {seed}");
         let expected = plain::describe(panel.k(), plain::matrix(0..samples), &rows);
+        assert!(sums.concat() == plain::sums_bytes(&expected, &rows), "seed {seed}");
         assert_eq!(totals, vec![(expected.kmers, expected.checksum); nodes], "seed {seed}");
         let [expected, done, calls] = units.0.map(AtomicUsize::into_inner);
         assert_eq!(expected, done, "seed {seed}");

@@ -9,7 +9,7 @@ use crate::common::tables::{self, Counts, accession};
 use crate::common::{Sandbox, peer_addresses, random_letters};
 
 const SMALL: &str = "--nodes 1 --threads 1";
-const TABLE: [&str; 3] = ["kmers.kmc_pre", "kmers.kmc_suf", "spectrum.tsv"];
+const TABLE: [&str; 4] = ["kmers.kmc_pre", "kmers.kmc_suf", "kmers.sums", "spectrum.tsv"];
 const MATRIX: [&str; 2] = ["kmers.table", "kmers.names"];
 
 fn shell(sandbox: &Sandbox, script: &str) {

@@ -61,9 +61,11 @@ fn assert_survives(job: &mut Job, lost: &[usize]) {
     job.ends_well();
     let read = |name: &str| [job.out(0), job.path("expected")].map(|out| fs::read(out.join(name)).unwrap());
     let is_table = job.setup.assembly == Assembly::Table;
-    for name in
-        if is_table { &["kmers.kmc_suf", "kmers.kmc_pre", "spectrum.tsv"][..] } else { &["kmers.table", "kmers.names"] }
-    {
+    for name in if is_table {
+        &["kmers.kmc_suf", "kmers.kmc_pre", "kmers.sums", "spectrum.tsv"][..]
+    } else {
+        &["kmers.table", "kmers.sums", "kmers.names"]
+    } {
         let [found, expected] = read(name);
         assert!(found == expected, "{name} differs");
     }

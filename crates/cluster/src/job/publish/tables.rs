@@ -1,9 +1,9 @@
 //! Publishes the table of a sample, or the matrix of a panel.
 
 use thresh_exchange::Result;
-use thresh_files::out::{KMER_INDEX, KMER_RECORDS, MATRIX, RUN, SAMPLE_NAMES, SPECTRUM};
+use thresh_files::out::{KMER_INDEX, KMER_RECORDS, KMER_SUMS, MATRIX, RUN, SAMPLE_NAMES, SPECTRUM};
 use thresh_graph::Text;
-use thresh_panel::{Counted, Description, Pieces, Record};
+use thresh_panel::{Counted, Merged, Record};
 use thresh_report::Job;
 use thresh_rules::format::spectrum_tsv;
 
@@ -12,13 +12,14 @@ use crate::job::ingest::Reads;
 
 impl Publisher<'_> {
     pub fn publish_table(&self, reads: &Reads, table: &Counted) -> Result<()> {
-        let texts = [(KMER_INDEX, table.index.text()), (KMER_RECORDS, table.records.text())];
+        let texts =
+            [(KMER_INDEX, table.index.text()), (KMER_RECORDS, table.records.text()), (KMER_SUMS, table.sums.text())];
         let spectrum = (SPECTRUM, spectrum_tsv(&table.spectrum));
         self.publish_kmers(table.description.k, reads, &texts, spectrum, |job| Record::of_table(table, job))
     }
 
-    pub fn publish_matrix(&self, reads: &Reads, matrix: &Description, rows: &Pieces) -> Result<()> {
-        let (texts, names) = ([(MATRIX, rows.text())], (SAMPLE_NAMES, matrix.names()));
+    pub fn publish_matrix(&self, reads: &Reads, Merged { description: matrix, rows, sums }: &Merged) -> Result<()> {
+        let (texts, names) = ([(MATRIX, rows.text()), (KMER_SUMS, sums.text())], (SAMPLE_NAMES, matrix.names()));
         self.publish_kmers(matrix.k, reads, &texts, names, |job| Record::of_matrix(matrix, job))
     }
 
