@@ -12,8 +12,8 @@ const SPEED_WHILE_SPILLING: f64 = 2.0 / 3.0;
 const SLACK: f64 = 9.0 / 8.0;
 /// Threads are taken to be fast if they match so many usual ones. A share that is too large by chance would delay every step.
 const FAST: RangeInclusive<f64> = 1.5..=4.0;
-/// At most this fraction of the team's speed is left unused out of [caution](cautious).
-const MOST_UNUSED: f64 = 0.08;
+/// At most this fraction of the team's speed is left unused on [suspicion](cautious).
+const MOST_UNUSED: f64 = 1.0 / 9.0;
 
 /// The speed of each node's threads beside that of the median one, if most `speeds` of whole nodes are known. A node is slow if it takes
 /// over `tolerance` times as long. Those that are neither slow nor [`FAST`] count as usual.
@@ -25,15 +25,28 @@ pub(super) fn paces(capacities: &[Capacity], speeds: &[Option<f64>], tolerance: 
     Some(of_threads().map(|it| it.map(|it| it / usual).filter(is_telling).unwrap_or(1.0).min(*FAST.end())).collect())
 }
 
-/// Lowers the paces of slow nodes further, at most to their squares. A host that other tenants slow down is often much slower for a moment,
-/// and every step waits for whichever is slowest just then. Work that a few hosts leave undone costs the others far less.
-pub(super) fn cautious(capacities: &[Capacity], paces: &[f64]) -> Vec<f64> {
-    let margin = |pace: f64| (pace - pace * pace).max(0.0);
-    let sum = |of: &dyn Fn(f64) -> f64| {
-        capacities.iter().zip(paces).map(|(it, &pace)| it.threads as f64 * of(pace)).sum::<f64>()
+/// The paces to deal by, given the `latest` and the `earlier` ones.
+///
+/// A host that other tenants slow down is often much slower for a moment, and every step waits for whichever is slowest just then. So a slow
+/// node should get the square of its pace. But one that has been slow only lately may have recovered by now. So what goes beyond the
+/// better of the two paces is granted only as far as it costs the others little.
+pub(super) fn cautious(capacities: &[Capacity], latest: &[f64], earlier: &[f64]) -> Vec<f64> {
+    let bounds = latest
+        .iter()
+        .zip(earlier)
+        .map(|(&latest, &earlier)| [latest.max(earlier.min(1.0)), latest.min(latest * latest)]);
+    let sum = |of: fn([f64; 2]) -> f64| {
+        bounds.clone().zip(capacities).map(|(it, node)| node.threads as f64 * of(it)).sum::<f64>()
     };
-    let granted = (MOST_UNUSED * sum(&|pace| pace) / sum(&margin)).min(1.0);
-    paces.iter().map(|&pace| pace - granted * margin(pace)).collect()
+    let granted = (MOST_UNUSED * sum(|[most, _]| most) / sum(|[most, least]| most - least)).min(1.0);
+    bounds.map(|[most, least]| most - granted * (most - least)).collect()
+}
+
+/// The paces for which the nodes have some `slots`, if they would have the `usual` ones at equal paces.
+pub(super) fn paces_of_slots(slots: impl Iterator<Item = u8>, usual: &[u8]) -> Vec<f64> {
+    let ratios = Vec::from_iter(slots.zip(usual).map(|(slots, &usual)| f64::from(slots) / f64::from(usual)));
+    let middle = median(ratios.clone());
+    ratios.into_iter().map(|it| it / middle).collect()
 }
 
 pub(super) fn median(mut values: Vec<f64>) -> f64 {
@@ -87,11 +100,15 @@ mod tests {
     #[test]
     fn a_few_slow_nodes_get_less_than_their_speeds_would_give_but_many_do_not() {
         let (all, mut paces) = (nodes([(1, 1); 8]), [1.0; 8]);
-        assert_eq!(cautious(&all, &paces), paces);
+        let percents = |latest: [f64; 8], earlier: [f64; 8]| {
+            Vec::from_iter(cautious(&all, &latest, &earlier).into_iter().map(|it| (100.0 * it).round() as u32))
+        };
+        assert_eq!(percents(paces, [0.1; 8]), [100; 8]);
         paces[..2].copy_from_slice(&[0.5, 2.0]);
-        assert_eq!(cautious(&all, &paces)[..3], [0.25, 2.0, 1.0]);
+        assert_eq!(percents(paces, [1.0; 8])[..3], [25, 200, 100]);
         paces[..4].fill(0.5);
-        assert_eq!(cautious(&all, &paces)[3..5], [0.38, 1.0]);
+        assert_eq!([paces, [1.0; 8]].map(|earlier| percents(paces, earlier)[3]), [33, 78]);
+        assert_eq!(paces_of_slots([10, 9, 40].into_iter(), &[8, 36, 32]), [1.0, 0.2, 1.0]);
     }
 
     #[test]

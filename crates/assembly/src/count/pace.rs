@@ -29,6 +29,8 @@ const TRIAL_BATCHES_PER_THREAD_MAX: usize = 9;
 /// The trial is run in this many parts, of which only the fastest is used. Otherwise a moment's delay would make a host
 /// look slow.
 const TRIAL_PARTS: usize = 3;
+/// No batch is begun once a part has taken this long, since all nodes wait for the trial of the slowest.
+const PART_TIME: Duration = Duration::from_millis(30);
 /// A node is slow if its threads take so many times as long as the median ones. Trials on equal hosts differ by a quarter.
 const TOLERANCE_IN_TRIAL: f64 = 1.33;
 const TOLERANCE_AT_WORK: f64 = 1.11;
@@ -48,7 +50,9 @@ pub fn share_by_capacity(context: &Context) {
 fn set_shares(Context { team, node, .. }: &Context, paces: &[f64]) {
     let peak_bytes = node.workload.bases as f64 * node.workload.peak_bytes_per_base;
     let capacities = team.capacities();
-    team.set_shares(&apportion::slots(&capacities, &apportion::cautious(&capacities, paces), peak_bytes));
+    let slots_at = |paces: &[f64]| apportion::slots(&capacities, paces, peak_bytes);
+    let earlier = apportion::paces_of_slots(team.shares().all(), &slots_at(&vec![1.0; team.size()]));
+    team.set_shares(&slots_at(&apportion::cautious(&capacities, paces, &earlier)));
 }
 
 /// Sets the shares by a trial, if shards are to be placed on several hosts in a job that is large and has the memory that it would like.
@@ -94,6 +98,9 @@ fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<Option<f64>> 
         let began = Instant::now();
         let tools = || (0, idle.lock().pop().unwrap_or_else(|| Cutter::new(plan)), Vec::new());
         let workers = context.team.for_each(batches, tools, |(bases, cutter, spans), index| {
+            if *bases > 0 && began.elapsed() > PART_TIME {
+                return Ok(());
+            }
             let number = share[(part * batches + index) % share.len()];
             let batch = context.reads.store.get(number)?;
             *bases += batch.summary().bases;

@@ -254,6 +254,7 @@ impl Asker {
             let asked = Instant::now();
             let tasks = self.broker.ask(self.rank, Plea { left, ..plea.clone() }).await?;
             let is_wasteful = plea.bytes > 0 && Task::is_sooner_done(&tasks, asked.elapsed());
+            tracing::trace!(from = self.rank, left, granted = tasks.len(), waited = ?asked.elapsed(), is_wasteful);
             own_at_refusal = tasks.is_empty().then_some(own);
             match (tasks.is_empty(), left, own) {
                 (true, 0, _) => return Ok(()),

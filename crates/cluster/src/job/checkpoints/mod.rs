@@ -209,7 +209,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let mut records = team.map(numbers.into_iter().enumerate().collect(), write)?;
         records.push((tally, writer.append(tally, &[])?));
 
-        let (placement, copies, mut to_send) = (self.member.placement_by_speed(), self.copies(role), Vec::new());
+        let (placement, copies, mut to_send) = (self.member.placement_for_checkpoints(), self.copies(role), Vec::new());
         for (turn, (number, record)) in records.iter().enumerate() {
             // Every node deals its parts to its partners in the same turns, so each is sent as many as the others.
             let targets = placement.first_targets(copies, turn);

@@ -143,10 +143,15 @@ impl Member {
         placement.weighted(&Vec::from_iter(self.team.capacities().iter().map(|it| it.threads)))
     }
 
-    /// Where the further copies of a new checkpoint or part go. A partner that has a small share of the hashes, since it is slow, would
+    /// Where the further copies of a new part go. A partner that has a small share of the hashes, since it is slow, would
     /// otherwise be sent as much as any, and the next step would wait for it.
     pub fn placement_by_speed(&self) -> Placement {
         self.placement.clone().without_slow_partner(&Vec::from_iter(self.team.shares().all()))
+    }
+
+    /// The same for a checkpoint, whose three copies would go to both of two partners. So a small or slow one is passed over for the next hosts.
+    pub fn placement_for_checkpoints(&self) -> Placement {
+        self.placement.clone().around_slow_partner(&Vec::from_iter(self.team.shares().all()))
     }
 
     /// Where the lost copies of streams' batches are restored.

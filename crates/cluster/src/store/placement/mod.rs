@@ -147,6 +147,13 @@ impl Placement {
         self
     }
 
+    /// The same, but it adds further hosts to pass over a partner that has at most half of this member's speed.
+    pub fn around_slow_partner(self, speeds: &[u8]) -> Self {
+        let is_slow = |&rank: &usize| speeds[rank] <= speeds[self.rank] / 2;
+        let needs_more = !self.has_spare_partner() && self.partners.iter().any(is_slow);
+        if needs_more { self.over_hosts(LEAST_PARTNERS_TO_PASS_OVER) } else { self }.without_slow_partner(speeds)
+    }
+
     /// Whether these holders are so many `copies`, on as many hosts and in two racks, as far as the team allows that. Every
     /// member gets the same answer.
     pub fn are_enough(&self, holders: &[usize], copies: usize) -> bool {
