@@ -233,13 +233,20 @@ struct Asker {
 
 impl Asker {
     async fn run(self, plea: Plea, team: Interrupter) {
-        match self.ask_until_refused(plea).await {
-            Ok(()) => self.granted.send_modify(|it| it.partners -= 1),
+        match self.ask_until_refused(&plea).await {
+            Ok(was_refused) => {
+                self.granted.send_modify(|it| it.partners -= 1);
+                if !was_refused {
+                    // A partner keeps its last grant until the next request, in case the answer has been lost. This one asks for nothing.
+                    drop(self.broker.ask(self.rank, Plea { threads: 0, ..plea }).await);
+                }
+            }
             Err(cause) => team.interrupt(cause),
         }
     }
 
-    async fn ask_until_refused(&self, plea: Plea) -> Result<()> {
+    /// Gives `false` if it has stopped sooner, because the inputs came too slowly.
+    async fn ask_until_refused(&self, plea: &Plea) -> Result<bool> {
         let mut own_at_refusal = Some(self.backlog.left());
         loop {
             if let Some(own) = own_at_refusal {
@@ -257,12 +264,12 @@ impl Asker {
             tracing::trace!(from = self.rank, left, granted = tasks.len(), waited = ?asked.elapsed(), is_wasteful);
             own_at_refusal = tasks.is_empty().then_some(own);
             match (tasks.is_empty(), left, own) {
-                (true, 0, _) => return Ok(()),
+                (true, 0, _) => return Ok(true),
                 (true, _, 0) => drop(self.granted.subscribe().wait_for(|it| it.tasks.is_empty()).await),
                 _ => self.granted.send_modify(|it| it.tasks.extend(tasks.into_iter().map(|task| (self.rank, task)))),
             }
             if is_wasteful {
-                return Ok(());
+                return Ok(false);
             }
         }
     }

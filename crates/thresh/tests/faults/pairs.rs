@@ -117,8 +117,12 @@ fn a_node_is_lost_around_the_saving_of_each_pass() {
             })
         });
         if !is_held {
-            assert!(steps > 20, "the phase has fewer than {steps} waits, which is too few for a second pass");
-            return assert_pairs_were_used(&job.succeeds());
+            let run = job.succeeds();
+            let of_phase = run.job.timing.iter().flat_map(|it| &it.steps).filter(|it| it.name.phase == "extend");
+            let places = Vec::from_iter(of_phase.map(|it| &it.name.place));
+            assert!(places.iter().any(|it| it.contains("evidence/extend.rs")), "there is no second pass: {places:?}");
+            assert!(steps > places.len() as u64, "{steps} waits cannot be all of those in {places:?}");
+            return assert_pairs_were_used(&run);
         }
         job.destroy(victim);
         assert_pairs_were_used(&job.survives_losing(&[victim]));
