@@ -45,3 +45,37 @@ The taker owns the shard from then on, which the gathering after counting tells 
 
 Binding each wave's shards late was not built. In the trace of 240 hosts the scatter and the count leave 13% of the cores' time idle, stolen time included, so it could gain at most 1 to 2 s of 93.
 It would need an agreement in the middle of a step for each wave. And it deals by past speed, which the table above shows to be the weaker tool.
+
+## First extensions that move
+
+The consensus is the longest step on the graph, and it is dealt by shares that were set several seconds before. It is now a shared pass too, at the cost of one step that brings the extensions back.
+On the hosts of the trace, whose network runs through their own cores, sending a bucket's reads costs 1.5 times as much as extending it. So every pass with inputs has one more rule:
+a partner whose grant took longer to come than one of its threads would have needed for it is not asked again. That rule has not run on such hosts.
+
+## Slow twice
+
+At first every measurement was believed. With a straggler that moves every 4 s, three of eight hosts then had a quarter of a share, all of them recovered, and the others half as much again.
+Cleaning took 9.1 to 9.7 s, against the baseline's 6.6 to 8.6. Now only the better of the last two paces is believed in full. What goes beyond it, the squaring included, may cost the team a ninth.
+
+## Figures
+
+All are for `plant` at 60 Mb on hosts that a cgroup holds to a part of a core, in seconds. The cases ran side by side on a quiet machine of 32 cores, three times, and gave the same contigs.
+They are of `b3066c12`, which is before the rule above, and before checkpoints passed over a small partner.
+
+| Case | `a0476b4d` | `b3066c12` | Over the ideal |
+|---|---|---|---|
+| 8 equal hosts | 44.8, 43.0, 38.6 | 46.7, 44.1, 39.8 | |
+| One at a quarter of the speed, another every 4 s | 97.5, 98.3, 90.3 | 95.7, 90.6, 87.5 | 1.97, 2.07, 2.12 before; 1.86, 1.86, 1.99 after |
+| The same, if shards and extensions stay | | 93.7, 91.0, 89.3 | |
+| The same, without squaring | | 96.1, 90.5, 90.1 | |
+| One at a quarter of the speed throughout | | 74.6, 77.1, 73.8 | 1.45, 1.58, 1.68 |
+| 7 hosts of 4 threads | | 38.3, 36.3, 31.1 | |
+| With a host of 1 thread added as the first | | 47.9, 41.3, 37.7 | 1.30, 1.18, 1.26 |
+
+## What stands in the way
+
+- **The moving straggler.** Over a third of the work is tied to the owner of a hash or an id, and takes three times as long. Even a shared scan leaves the slow host its part of the receiving:
+  in recruiting, that and sending its placements cannot take under about twice the calm time. Fresher shares do not help: they would be right for about a second, and wrong for the rest of their phase.
+- **A small first host** writes and reads back all results, unless `--parts` is given. That is 1 to 2 s of the 5 to 10 that it adds. The sample's buckets are still dealt evenly.
+- **A host that is slow throughout** still read its own lane here, which took 27 to 29 s for 7 to 10.
+- **All reads on one host.** Nothing has been built. The others could inflate its files if they could read ranges of them from afar, which reading from URLs needs too.
