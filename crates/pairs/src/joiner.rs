@@ -79,7 +79,7 @@ impl<'a> Input<'a> {
             let portions = if self.store.is_under_churn() { PORTIONS_UNDER_CHURN } else { 1 };
             self.waypoints.restore_placements()?;
             _ = known
-                .set(with_width!(self.rules.k, W => PlacedReads::place::<W>(team, index, batches, memo, portions))?);
+                .set(with_width!(self.rules.k, W => PlacedReads::place::<W>(team, index, batches, memo, portions, !self.store.follows_another_team()))?);
         }
         Ok(known.get().expect("it has been set"))
     }

@@ -77,8 +77,7 @@ impl Table {
         k: usize,
         sealer: &Sealer,
     ) -> Result<(Tally, Vec<usize>)> {
-        let (context, owners) = (input.context, self.scatter_and_seal::<W>(input, k, sealer)?);
-        let tally = self.add_up(context)?;
+        let (context, (tally, owners)) = (input.context, self.scatter_and_seal::<W>(input, k, sealer)?);
         context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
         Ok((tally, owners))
     }
@@ -128,8 +127,13 @@ impl Table {
         self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect()
     }
 
-    /// Places the shards, scatters the input, and seals every shard of this node. Gives the rank of each owner.
-    fn scatter_and_seal<const W: usize>(&mut self, input: &Input, k: usize, sealer: &Sealer) -> Result<Vec<usize>> {
+    /// Places the shards, scatters the input, and seals every shard of this node. Gives the tally of all, and the rank of each owner.
+    fn scatter_and_seal<const W: usize>(
+        &mut self,
+        input: &Input,
+        k: usize,
+        sealer: &Sealer,
+    ) -> Result<(Tally, Vec<usize>)> {
         let (context, team) = (input.context, input.context.team);
         // The table of the round before goes first, so that its memory is free when the scatter begins.
         let subject = (digest(&(input.digest(), sealer.min_count())), k);
@@ -178,15 +182,17 @@ impl Table {
         saved.iter_mut().try_for_each(|it| saved::save(it, &plan, &self.sealed))?;
         context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
         let mut owners = Vec::from_iter(placement.into_iter().map(|(owner, _)| owner));
-        if context.node.spans_hosts {
-            let taken_over =
-                Vec::from_iter(self.sealed.keys().copied().filter(|&it| owners[it as usize] != team.rank()));
-            let own = (taken_over, pace::counting_speed(timings, team.threads()));
-            let (taken_over, speeds): (Vec<Vec<u32>>, Vec<_>) = team.all_gather(own)?.into_iter().unzip();
+        let outcomes = context.node.spans_hosts.then(|| {
+            let taken_over = self.sealed.keys().copied().filter(|&it| owners[it as usize] != team.rank());
+            team.gather_later((Vec::from_iter(taken_over), pace::counting_speed(timings, team.threads())))
+        });
+        let tally = self.add_up(context)?;
+        if let Some(outcomes) = outcomes {
+            let (taken_over, speeds): (Vec<Vec<u32>>, Vec<_>) = outcomes.get(team)?.into_iter().unzip();
             (0..).zip(taken_over).for_each(|(rank, shards)| shards.iter().for_each(|&it| owners[it as usize] = rank));
             pace::share_hashes(context, &speeds);
         }
-        Ok(owners)
+        Ok((tally, owners))
     }
 
     /// Agrees on a plan, and gives what each node holds under it. If faults have left the nodes with different plans,

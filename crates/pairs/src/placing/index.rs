@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Later, Result, Team};
 use thresh_graph::{Contigs, UnitigGraph};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::mate_pairs::SeedRules;
@@ -46,7 +46,7 @@ enum Content {
 }
 
 /// How much the whole team asks of the index at one time. All nodes must have the same.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Demand {
     /// The most tasks that any node has.
     pub most_tasks: usize,
@@ -55,10 +55,13 @@ pub(crate) struct Demand {
 }
 
 impl Demand {
-    /// Adds up those of all nodes, which takes one reduction.
-    pub fn of_team(team: &Team, tasks: usize, questions: usize) -> Result<Self> {
-        let (most_tasks, questions) = team.all_reduce((tasks, questions as u64), |a, b| (a.0.max(b.0), a.1 + b.1))?;
-        Ok(Self { most_tasks, questions })
+    /// Adds up those of all nodes, with the next reduction.
+    pub fn of_team(team: &Team, tasks: usize, questions: usize) -> Later<Self> {
+        let merge = |a: Self, b: Self| Self {
+            most_tasks: a.most_tasks.max(b.most_tasks),
+            questions: a.questions + b.questions,
+        };
+        team.reduce_later(Self { most_tasks: tasks, questions: questions as u64 }, merge)
     }
 }
 

@@ -68,7 +68,7 @@ impl<'a> ContigIndex<'a> {
     ) -> Result<Vec<T>> {
         let Self { index, seeds } = self;
         let tasks = vec![(); team.most_batches(numbers.len())];
-        let demand = Demand::of_team(team, tasks.len(), 2 * reads)?;
+        let demand = Demand::of_team(team, tasks.len(), 2 * reads).get(team)?;
         let scan = batches.scan(team, numbers.to_vec(), None);
         let (numbers, replies) = index.look_up(team, tasks, demand, |(), questions| {
             let Some(Task { number, .. }) = scan.next()? else { return Ok(None) };
