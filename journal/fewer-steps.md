@@ -39,17 +39,48 @@ That costs 0.6 s on a host of usual speed before any round, and doubles the byte
 
 ## Crews
 
-Pieces, passages and labels need nothing from the host that has them. One node already finished them once 2 MB were left. Now up to 48 hosts do so, with 2 MB each, in one step.
+Pieces, passages and labels need nothing from the host that has them. One node already finished them once 2 MB were left. Now up to 48 hosts do so, with 2 MB each, in one step (`36374109`).
 The others hand their work over and end the step at once, so their end marks travel while the crew works. The members converse, which is cheap on so few links.
 They are the hosts with the greatest shares, so a slow one is not among them.
 
 The passes of cleaning gain most. A row of passages is spanned by pointer doubling, whose rounds do not shrink: in one pass, 14 rounds each sent the same 8 MB, for a few rows of
 thousands of passages. Presumably those are the organelles, once their errors are gone. A crew joins a row as gluing does, which sends each link twice in all.
 
+In a team of more than 48, a member may take 8 MB if every pool has 2 GB. The limit is compared with the bytes of the round before, which are about four times what is left.
+The rounds that this saves took about 130 ms each, and a member needs about 65 ms more (modelled). A member reserves four times its share in its pool.
+
 - A passage cannot know whether its neighbour is one too. So it is sent in two halves, to the buckets of its two links. Once all have come, a link that has only one half is closed.
 - After some rounds of doubling, a row on a cycle has gone round it an unknown number of times. Crews therefore leave cycles to the old rounds, at the price of one step.
 
 ## Riders
 
-A value that is not needed at once travels with the next reduction. That merges the reductions that had only work between them, so the team waits for its slowest host once.
+A value that is not needed at once travels with the next reduction (`0a562b3f`). That merges the reductions that had only work between them, so the team waits for its slowest host once.
 Riding on an exchange would need the tree of a reduction beside its end marks, and would save little more than the 12 ms of that tree. No check has moved behind its save.
+
+The first walks of open ends also lost a step. A walk used to ask for reads only at its end, once it knew whether anything had changed. It now asks as soon as it has met a change, and at first everything has changed.
+
+## Figures
+
+The steps were counted on one machine, with `plant` at 20 Mb. Each pair of runs gave the same contigs.
+
+| | `a0476b4d` | Now |
+|---|---|---|
+| 56 hosts with their own files, and `--parts` | 187 | 150 |
+
+Of those 37, 12 are of [checkpoints that are copied behind the work](copies-behind-the-work.md), and of ingest. Crews save 6 at this size, where most remainders fit one node anyway, and riders and the like 19.
+
+**The full job has not been run.** By the bytes of each round in the trace of 93 s, it would take:
+
+| | Before | Projected |
+|---|---|---|
+| Passes of cleaning | 55 | 27 |
+| Gluing, twice | 28 | 19 |
+| Labelling the chains | 10 | 8 |
+| All other steps, as counted on 56 hosts, with a trial of speed | 162 | 117 |
+| **All** | **255** | **About 171** |
+
+Starting during the tail of ingest adds a few. So 170 is not yet assured, and **100 is out of reach of this design.** Each step that is left needs the one before.
+Extending takes 39, since the rules ask for three passes, four anchors behind each open end, and seven hops of routes. Each pass of cleaning needs two, since both ends of a unitig must know the same before either removes it.
+
+The rounds that crews replace took about 2 s in that trace, and the crews' own steps should take about half of that. That is a guess until real hosts have run them.
+Since exchanges relay their thin links by themselves, a round has become cheaper too, so the limit of a crew may now be too high.
