@@ -149,7 +149,7 @@ With `--genome-size` and `--coverage`, random reads stand in for the files, so t
 
 A panel runs each accession on one host, where `assemble` starts up to eight nodes with two copies of the reads. `--nodes 1` did not describe that, since it has one copy. The plan now has a line for it, and takes `--copies`.
 
-I first took all that is ever spilled to be 1.5 times what memory lacks. That was 2.6 times too high for the job in 3G below. It is now 1.9 times that, times the share of the liked memory that is lacking. The rule was fitted to these single runs, and the planned figures are computed from it.
+[A later rule](bytes-on-the-disk.md#the-plan) has replaced this one. I first took all that is ever spilled to be 1.5 times what memory lacks. That was 2.6 times too high for the job in 3G below. It is now 1.9 times that, times the share of the liked memory that is lacking. The rule was fitted to these single runs, and the planned figures are computed from it.
 
 | Input | Memory | Spilled, GB: planned / used |
 |---|---|---|
