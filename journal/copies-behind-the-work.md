@@ -26,7 +26,7 @@ One slow host held up its four partners there for 1.7 to 3 s, and they then held
 | A barrier of calls along a tree, in the background | New connections and time-outs, and again no such moment |
 | At the next save | The unitigs and the piles would stay on the disk through all of the work on the pairs, when it is fullest |
 
-The twelve steps were not tuned.
+The twelve steps were not tuned. [On one machine](shared-scans.md#what-each-part-gains) the change shows no gain, and it has not run on real hosts.
 
 ## What it costs
 

@@ -57,6 +57,8 @@ a partner whose grant took longer to come than one of its threads would have nee
 At first every measurement was believed. With a straggler that moves every 4 s, three of eight hosts then had a quarter of a share, all of them recovered, and the others half as much again.
 Cleaning took 9.1 to 9.7 s, against the baseline's 6.6 to 8.6. Now only the better of the last two paces is believed in full. What goes beyond it, the squaring included, may cost the team a ninth.
 
+In the model above, with 20 s of work ahead, the baseline's rule takes 2.22 times as long as calm hosts and this one 2.09, over 150 draws of 32 hosts. It is worse in a fifth of them. On 240 hosts the figures are 2.31 and 2.27.
+
 ## Figures
 
 All are for `plant` at 60 Mb on hosts that a cgroup holds to a part of a core, in seconds. The cases ran side by side on a quiet machine of 32 cores, three times, and gave the same contigs.
@@ -71,6 +73,8 @@ They are of `b3066c12`, which is before the rule above, and before checkpoints p
 | One at a quarter of the speed throughout | | 74.6, 77.1, 73.8 | 1.45, 1.58, 1.68 |
 | 7 hosts of 4 threads | | 38.3, 36.3, 31.1 | |
 | With a host of 1 thread added as the first | | 47.9, 41.3, 37.7 | 1.30, 1.18, 1.26 |
+
+With those two changes, single runs on a busy machine gave 1.86 for the moving straggler, and 1.19 for the small host. The aims were 1.6 and 1.15. Large hosts among small ones were not compared with an ideal.
 
 ## What stands in the way
 
