@@ -46,6 +46,21 @@ A reader used to wait whenever 3 MB for each thread were on their way to its par
 |---|---|
 | Leave a slow partner's copies to be restored behind the assembly | A host with files of its own that was lost meanwhile would stop the job for good. Now every batch has its two copies when ingest ends, as before |
 
+## On one machine
+
+Each of 32 cores was a host with its own lane of `plant` at 200 Mb, and lost what other tenants had taken from one of the 240 hosts. The runs were in turn, with three draws of those hosts, and all contigs of a build had one checksum.
+
+| Seconds | `b3066c12` | `aac56173` |
+|---|---|---|
+| Unsteady job | 32.7, 28.8, 28.9 | 30.9, 27.8, 26.3 |
+| Its ingest | 7.8, 7.0, 5.6 | 9.1, 8.4, 5.3 |
+| Its scatter and count | 7.9, 7.9, 6.8 | 4.6, 4.8, 5.3 |
+| Batches sent early | | 94%, 87%, 32% |
+| Calm job | 18.3, 18.5, 18.2 | 18.2, 18.0, 17.8 |
+
+That is 1.0 to 2.6 s, or 6% on average. The guess was right each time, and no calm job began early. **The slowest readers took 1.3 s longer** where most was sent early, which is more than the model charges: their shares may still be too large.
+The queue of copies was not timed by itself, nor was taking over shared files. Neither has run on real hosts.
+
 ## All reads on one host
 
 That host inflates everything, and sends 0.25 bytes a base. To lend its gzip to the others would spare it nine tenths of the CPU time, but take 0.57 bytes a base.

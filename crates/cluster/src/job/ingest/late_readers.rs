@@ -184,7 +184,10 @@ impl Ingest<'_> {
                 may_start_early: self.may_start_early(reader.sources) && summary.long_stretches().0 == 0,
             };
             let encoded = postcard::to_stdvec(&own).expect("plain data can be encoded");
-            (0..team.size()).try_for_each(|rank| post.send(rank, 0, &encoded))
+            (0..team.size()).try_for_each(|rank| post.send(rank, 0, &encoded))?;
+            // A relay that is still reading would hold them back.
+            post.flush();
+            Ok(())
         })?;
         Ok(meeting.0.borrow().values().copied().collect())
     }

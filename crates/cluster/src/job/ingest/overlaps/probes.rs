@@ -20,8 +20,9 @@ pub(super) struct Probes(BTreeMap<usize, OfSource>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct OfSource {
-    /// The digests of the probes, ascending. They are the least of its first batches. Each comes with its batch's ordinal.
-    probes: Vec<(u64, u64)>,
+    /// The digests of the probes, ascending. They are the least of its first batches. Each comes with its batch's ordinal, up to 255.
+    /// Thousands of sources have megabytes of them, so they are big-endian bytes without padding.
+    probes: Vec<([u8; 8], u8)>,
     /// Rows of the first batch that has enough reads, after its ordinal.
     first_rows: Option<(u64, Vec<Row>)>,
 }
@@ -40,7 +41,7 @@ impl Probes {
             let &(source, replica) = early[index];
             let (batch, ordinal) = (ingest.read_back(replica)?, replica.version.id.ordinal);
             let has_rows = needs_rows && batch.read_count() >= ROW_READS as u64;
-            let probes = read_digests(&batch).map(|digest| (digest, ordinal)).collect();
+            let probes = read_digests(&batch).map(|digest| (digest.to_be_bytes(), ordinal.min(255) as u8)).collect();
             found.add(source, OfSource { probes, first_rows: has_rows.then(|| (ordinal, first_rows(&batch))) });
             Ok(())
         })?;
@@ -49,11 +50,11 @@ impl Probes {
 
     /// Those of all probes.
     pub fn digests(&self) -> impl Iterator<Item = u64> {
-        self.0.values().flat_map(|it| &it.probes).map(|it| it.0)
+        self.0.values().flat_map(|it| &it.probes).map(|it| u64::from_be_bytes(it.0))
     }
 
     pub fn contains(&self, source: usize, digest: u64) -> bool {
-        self.0.get(&source).is_some_and(|own| own.probes.binary_search_by_key(&digest, |it| it.0).is_ok())
+        self.0.get(&source).is_some_and(|own| own.probes.binary_search_by_key(&digest.to_be_bytes(), |it| it.0).is_ok())
     }
 
     pub fn first_rows(&self) -> FirstRows {
