@@ -185,10 +185,10 @@ fn finish<const W: usize>(
 fn merge_alleles<const W: usize>(
     context: &Context,
     graph: &mut EditableGraph<W>,
-    &Rules { k, copy_tenths, .. }: &Rules,
+    round @ &Rules { k, copy_tenths, .. }: &Rules,
 ) -> Result<(DepthSurvey, PairRules)> {
     let (survey, summary) = (graph.survey(copy_tenths)?, context.reads.summary);
-    let rules = survey.rules(context.options, k, |k| summary.kmers(k));
+    let rules = survey.rules(context.options, k, |k| summary.kmers(k)).after(round);
     if rules.collapses {
         graph.merge_alleles(&rules)?;
     }

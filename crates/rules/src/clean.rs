@@ -63,6 +63,8 @@ const TIP_MARGIN_TENTHS: u64 = 15;
 const LEAST_ABRUPT_TENTHS: u64 = 50;
 /// Below this mean count, in tenths, a minor strain cannot be told from a subgenome in a thinly read stretch.
 const LEAST_STRAIN_TENTHS: u64 = 100;
+/// A minor variant has at most this percentage of one copy's depth.
+const MOST_PERCENT_OF_VARIANT: u64 = 35;
 
 /// How one end of a unitig is attached to the rest of the graph, from the loosest kind to the firmest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,7 +103,7 @@ impl Rules {
 
     fn kind_beside(&self, unitig: Coverage, deep: Coverage) -> EndKind {
         let (k, own, depth) = (self.k as u64, unitig.mean_tenths(), deep.mean_tenths());
-        if unitig.kmers > 2 * k && self.is_minor_strain(own, depth) {
+        if unitig.kmers > 2 * k && self.is_minor_strain(own, depth) || self.is_minor_variant(unitig, depth) {
             return Faint;
         }
         if depth <= self.least_ratio(unitig, deep) * own || unitig.kmers > LONGEST_CHAIN * k {
@@ -179,6 +181,19 @@ impl Rules {
         own >= LEAST_STRAIN_TENTHS && 2 * own < other && self.copy_tenths.is_some_and(is_one_copy)
     }
 
+    /// Whether a branch is of a few reads of the place of a deeper one, which has this mean count in tenths. Unless the reads are thin, a
+    /// mostly unique genome has far fewer forks of two copies of which one is read so much less. A fainter branch is judged as an error.
+    fn is_minor_variant(&self, unitig: Coverage, other: u64) -> bool {
+        let own = unitig.mean_tenths();
+        let shares_one_copy = |copy| 100 * own <= MOST_PERCENT_OF_VARIANT * copy && 2 * (own + other) <= 3 * copy;
+        self.has_pairs
+            && self.is_mostly_unique
+            && !is_thin(self.copy_tenths)
+            && (self.k as u64..=LONGEST_CHAIN * self.k as u64).contains(&unitig.kmers)
+            && (5 * own / 2..=THIN_RATIO * own).contains(&other)
+            && self.copy_tenths.is_some_and(shares_one_copy)
+    }
+
     /// Whether a unitig is taken out of the graph, so that its neighbours are joined. Passes are numbered from 0.
     ///
     /// A tip, the weak side of a bubble and an erroneous connection have no supported end. Part of an error has one, where it meets
@@ -251,6 +266,7 @@ mod tests {
         error_millionths: 750,
         deepest_count: 30,
         copy_tenths: Some(200),
+        is_mostly_unique: false,
         has_pairs: false,
         solid_occurrences: 0,
     };

@@ -185,6 +185,9 @@ impl Choice<'_> {
             min_count: self.min_count(LEAST_MIN_COUNT + u64::from(2 * least > 3 * usual)),
             peak: peak.map(|peak| peak.times(times)),
             copy_tenths: self.guess.map(|it| ((10 * times) as f64 * it.depth(self.facts, k)).round() as u64),
+            is_mostly_unique: self.options.ks.is_empty()
+                && self.options.haplotypes != Haplotypes::Keep
+                && self.guess.is_some_and(|it| it.is_mostly_unique(self.facts)),
             ..given
         }
     }

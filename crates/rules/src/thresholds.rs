@@ -36,6 +36,9 @@ pub struct RoundSpec {
     pub peak: Option<SpectrumPeak>,
     /// The mean count, in tenths, that the [guess](crate::Guess) gives a k-mer of one copy.
     pub copy_tenths: Option<u64>,
+    /// Whether the guess shows few repeats and no subgenomes. It is not set if the user gives k, which asks for no gaps to be filled,
+    /// or wants both alleles, which then count as two copies.
+    pub is_mostly_unique: bool,
     /// Set if [piles](crate::piles) are carried into it. It is then the only round.
     pub piling: Option<Piling>,
 }
@@ -43,7 +46,7 @@ pub struct RoundSpec {
 impl RoundSpec {
     /// A round of which nothing is decided but what the options say.
     pub fn given(options: &Options, k: usize) -> Self {
-        Self { k, min_count: options.min_count, peak: None, copy_tenths: None, piling: None }
+        Self { k, min_count: options.min_count, peak: None, copy_tenths: None, is_mostly_unique: false, piling: None }
     }
 }
 
@@ -62,6 +65,8 @@ pub struct Rules {
     pub deepest_count: u64,
     /// The mean count, in tenths, of a k-mer of one copy, if it has been guessed.
     pub copy_tenths: Option<u64>,
+    /// See [`RoundSpec::is_mostly_unique`].
+    pub is_mostly_unique: bool,
     /// Whether pairs will join the round's unitigs. Whoever runs the round says so.
     pub has_pairs: bool,
     /// The sum of the counts of all solid k-mers.
@@ -86,6 +91,7 @@ impl Rules {
             error_millionths: error_millionths(k, spectrum),
             deepest_count: deepest_count(spectrum),
             copy_tenths: round.copy_tenths,
+            is_mostly_unique: round.is_mostly_unique,
             has_pairs: false,
             solid_occurrences: Totals::of(spectrum, min_count..).occurrences as u64,
         }

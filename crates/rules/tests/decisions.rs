@@ -49,6 +49,7 @@ fn rules(min_count: u64) -> Rules {
         error_millionths: 750,
         deepest_count: 30,
         copy_tenths: None,
+        is_mostly_unique: false,
         has_pairs: false,
         solid_occurrences: 0,
     }

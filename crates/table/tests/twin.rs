@@ -320,7 +320,14 @@ fn bridge<const W: usize>(
 /// Gives the number of bridges, and that of the junctions at which a k-mer or its count was left out.
 fn check_walks<const W: usize>(plan: &Plan, batches: &[Batch], min_count: u64) -> (usize, usize) {
     let (k, twin, mut counter) = (plan.k(), twin_of::<W>(batches, plan.k()), Counter::<W>::new(plan));
-    let round = RoundSpec { k, min_count: Some(min_count), peak: None, copy_tenths: None, piling: None };
+    let round = RoundSpec {
+        k,
+        min_count: Some(min_count),
+        peak: None,
+        copy_tenths: None,
+        is_mostly_unique: false,
+        piling: None,
+    };
     let rules = Rules::of_round(round, &Spectrum::default());
     let all_bins = scatter::<W>(plan, batches, &Pool::unlimited());
     let count = |(shard, bins): (u32, &Arc<Bins>)| counter.count(bins, shard, min_count, Keep::ForWalks, |_| Ok(()));

@@ -50,6 +50,11 @@ impl<'a> Join<'a> {
         Self::read_all(joins.get(end)).next().filter(|join| join.outcome == outcome)
     }
 
+    /// Whether an end is neither joined nor refused.
+    pub fn is_free(joins: &EndLists, end: UnitigEnd) -> bool {
+        joins.get(end).is_empty() || Join::of(joins, end, Outcome::Unanswered).is_some()
+    }
+
     /// Where a refused end lies.
     pub fn origin(self) -> Origin {
         Origin { end: self.neighbour, gap: self.between.len() as i32 - self.overlap as i32 }

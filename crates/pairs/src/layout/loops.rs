@@ -74,12 +74,10 @@ impl Joins<'_> {
             let (extensions, labels, mut hits) =
                 (self.evidence.buckets[bucket].read()?, labels[bucket].read()?, vec![]);
             let (unitigs, mut labels) = (setting.graph.bucket(bucket)?, Labelled::read_all(&labels).peekable());
-            let is_free =
-                |&end: &UnitigEnd| joins.get(end).is_empty() || Join::of(&joins, end, Outcome::Unanswered).is_some();
             for (id, anchor) in ids.of_local_bucket(bucket).zip(anchors.iter()).filter(|it| it.1.role() == Role::Anchor)
             {
                 let chain = labels.next_if(|it| it.id == id).map_or(id, |it| it.label);
-                for from in UnitigEnd::both(id).into_iter().filter(is_free) {
+                for from in UnitigEnd::both(id).into_iter().filter(|&end| Join::is_free(&joins, end)) {
                     let (extension, path) = extended(extensions.get(from));
                     hits.clear();
                     hits.extend(path.hits().map(|(_, hit)| hit));

@@ -13,6 +13,7 @@ mod flanks;
 mod join;
 mod loops;
 mod open_ends;
+mod overlaps;
 mod route_lists;
 mod routes;
 mod spell;

@@ -7,6 +7,7 @@ mod consensus;
 mod joins;
 mod loops;
 mod mate_pairs;
+mod overlaps;
 mod recruit;
 mod scaffolds;
 
@@ -76,7 +77,8 @@ pub fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, round: Optio
         let ends = graph.map_ends(|unitig, _, branches| (unitig, branches));
         ends.into_iter().for_each(|(unitig, branches)| survey.add_end(unitig, branches.into_iter(), k));
     }
-    survey.rules(&reads.options_of_short_ones(options), k, |k| reads.summary.kmers(k))
+    let rules = survey.rules(&reads.options_of_short_ones(options), k, |k| reads.summary.kmers(k));
+    round.map_or(rules, |round| rules.after(round))
 }
 
 fn join<const W: usize>(
@@ -104,6 +106,9 @@ fn join<const W: usize>(
         layout.connect(anchors, &ends);
     }
     layout.join(anchors, &ends);
+    if anchors.rules.is_mostly_unique {
+        overlaps::join_overlaps(&mut layout, anchors, &ends);
+    }
     loops::close_loops(&mut layout, anchors, &ends);
     let (k, [contigs, alternates]) = (anchors.rules.k, layout.spell(anchors, &ends));
     let sequences =

@@ -19,12 +19,14 @@ use crate::Coverage;
 /// k-mers would add little.
 const MOST_KMERS_COUNTED: u64 = 500;
 /// The least odds, in tenths, at which an end takes its neighbours for alleles, if its anchor has merged
-/// alleles or the whole sample is heterozygous.
+/// alleles or the whole sample is heterozygous, or if they meet again in a mostly unique genome.
 const LEAST_ODDS: i64 = 10;
 /// The same elsewhere, where a place needs far better evidence of its own.
 const LEAST_ODDS_IF_INBRED: i64 = 100;
 /// The least odds at which a bubble of a mostly inbred sample is merged. In a heterozygous one, even odds are enough.
 const LEAST_BUBBLE_ODDS_IF_INBRED: i64 = 120;
+/// The same in a mostly unique genome.
+const LEAST_BUBBLE_ODDS_IF_UNIQUE: i64 = 30;
 /// A fork counts as having at least this depth, and each branch half of it. Some repeats are read thinly in all of their copies, and
 /// two of those would otherwise seem the surest of alleles. `journal/thin-forks.md` has the figures.
 const LEAST_DEPTH_OF_FORK: Depth = Depth::percent(95);
@@ -60,9 +62,10 @@ pub struct Bubble {
 
 impl PairRules {
     /// Whether alleles can explain why two sequences differ a little, in or beside an anchor. They can if some have been
-    /// merged in that anchor, and anywhere in a sample that is heterozygous throughout.
+    /// merged in that anchor, and anywhere in a sample that is heterozygous throughout. A few stray variants
+    /// in a sample without alleles say nothing about the next place.
     pub(super) fn expects_alleles(&self, anchor_has_alleles: bool) -> bool {
-        anchor_has_alleles || self.collapses && self.is_heterozygous
+        self.may_have_alleles && (anchor_has_alleles || self.is_heterozygous)
     }
 
     /// How much more likely a unitig is to have `expected` as its true depth than twice that, as a log-odds ratio in
@@ -86,8 +89,12 @@ impl PairRules {
         let of_arms: i64 = of_arms.into_iter().sum();
         let odds = of_arms + flanks.map(|flank| self.odds_of_one_copy(flank)).into_iter().sum::<i64>();
         // Where alleles are rare, a flank of one copy beside two deep arms is more likely to lack a branch.
-        let are_alleles =
-            if self.is_heterozygous { odds >= 0 } else { of_arms >= 0 && odds >= LEAST_BUBBLE_ODDS_IF_INBRED };
+        let least = if self.is_mostly_unique { LEAST_BUBBLE_ODDS_IF_UNIQUE } else { LEAST_BUBBLE_ODDS_IF_INBRED };
+        let are_alleles = if self.is_heterozygous { odds >= 0 } else { of_arms >= 0 && odds >= least };
+        // The depth of a real library is too uneven to count on, but two copies are seldom read so unequally.
+        let [one, other] = arms.map(|arm| self.depth(arm));
+        let are_uneven = one.min(other) <= Depth::HALF && 2 * one.min(other).parts() <= one.max(other).parts();
+        let are_alleles = are_alleles || self.is_mostly_unique && are_uneven;
         let lesser = usize::from(arms[1].total_count < arms[0].total_count);
         let own_bases = (arms[lesser].kmers as usize).saturating_sub(self.k - 1);
         // No contig is shorter than k.
@@ -122,8 +129,9 @@ impl PairRules {
         } else {
             ODDS_OF_A_STEP
         };
-        let least = if self.expects_alleles(anchor.has_alleles) { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
-        of_anchor + of_neighbours + of_course >= least
+        let is_likely = self.expects_alleles(anchor.has_alleles) || self.is_mostly_unique && course == Course::Meeting;
+        let least = if is_likely { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
+        of_anchor + of_neighbours + of_course >= least && (is_likely || self.may_have_alleles)
     }
 
     /// Whether a chain of `len` bases, without its flanks, is an alternate. Forks have refused so many of its ends, and its
@@ -163,7 +171,11 @@ mod tests {
             depth: Depth::percent(percent / 2),
         });
         let anchor = Coverage::new(100, 20 * u64::from(percent));
-        PairRules { is_heterozygous: true, collapses: true, ..rules }.are_alleles(anchor, [&one, &other], course)
+        PairRules { is_heterozygous: true, may_have_alleles: true, collapses: true, ..rules }.are_alleles(
+            anchor,
+            [&one, &other],
+            course,
+        )
     }
 
     #[test]

@@ -7,7 +7,7 @@ use thresh_dna::Spectrum;
 
 use super::PairRules;
 use super::gc_bias::{GcBias, GcBin, GcSurvey};
-use crate::{Coverage, Haplotypes, Options, ReadFacts, UnitigDepths, UnitigEnd, UnitigId};
+use crate::{Coverage, Haplotypes, Options, ReadFacts, Rules, UnitigDepths, UnitigEnd, UnitigId};
 
 /// A shorter unitig recruits too few reads to be extended, and its depth says little about its number of copies.
 pub(crate) const LEAST_ANCHOR_KMERS: u64 = 20;
@@ -152,8 +152,10 @@ impl DepthSurvey {
             kmers_per_read,
             is_heterozygous,
             may_be_heterozygous: is_heterozygous || outnumber && half_depth >= LEAST_THIN_ALLELES,
+            may_have_alleles: collapses,
             is_mostly_alleles: is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths, 1),
             is_highly_heterozygous,
+            is_mostly_unique: false,
             collapses,
             keeps_alleles: options.haplotypes == Haplotypes::Keep,
             min_contig_len: options.min_contig_len,
@@ -208,6 +210,12 @@ impl Depth {
 }
 
 impl PairRules {
+    /// The same rules, with what is known of the round that has built the graph.
+    pub fn after(self, round: &Rules) -> Self {
+        let is_mostly_unique = round.has_pairs && round.is_mostly_unique;
+        Self { is_mostly_unique, collapses: self.collapses || is_mostly_unique, ..self }
+    }
+
     /// The coverage that a unitig would have without GC bias, given how many of its bases are G or C. Every rule that
     /// judges a depth takes this, and only the counts that are written are the true ones.
     #[inline]

@@ -260,7 +260,7 @@ impl PairRules {
     /// the one that is spelt first. Even without alleles one may differ, since the last k-mers of a unitig are often the
     /// ones with an error.
     pub fn may_overlap(&self, mismatches: usize) -> bool {
-        mismatches <= if self.collapses { MOST_ALLELES_IN_OVERLAP } else { 1 }
+        mismatches <= if self.may_have_alleles { MOST_ALLELES_IN_OVERLAP } else { 1 }
     }
 }
 

@@ -30,6 +30,9 @@
 //! confirmed base follows, the last read may still tell which anchor the confirmed ones have entered. So a join always rests on two
 //! pairs, or on an overlap of the anchors, and no chimeric fragment can make one by itself. [`Reach`] says how much is kept, so that
 //! few of the bases in a contig rest on one read.
+//!
+//! In a [mostly unique](PairRules::is_mostly_unique) genome all that was called is kept, so one read can close a gap. A chimeric one
+//! would have to lead to the very end of another anchor. Unconfirmed bases are still not written at an open end.
 
 use super::{Depth, PairRules};
 use crate::Coverage;
@@ -122,6 +125,7 @@ pub struct Caller {
     /// The number of k-mers in the anchors that have recruited the reads.
     anchor_kmers: u64,
     crosses_dips: bool,
+    is_mostly_unique: bool,
     k: usize,
 }
 
@@ -136,6 +140,7 @@ impl PairRules {
             is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT && !is_one_allele,
             anchor_kmers: anchors.kmers,
             crosses_dips: false,
+            is_mostly_unique: self.is_mostly_unique,
             k: self.k,
         }
     }
@@ -165,6 +170,7 @@ impl Caller {
             contested: None,
             long_dip: None,
             trusts_last_read: true,
+            keeps_all: self.is_mostly_unique,
             k: self.k,
         }
     }
@@ -192,7 +198,8 @@ impl Caller {
             Call::Allele(base)
         } else if consensus.has_tandem_repeat() {
             Call::Stop(Stop::Repeat)
-        } else if top >= 3 * rival {
+        } else if top >= 3 * rival || self.is_mostly_unique && !self.is_deep && rival == 2 && top > rival {
+            // Two mates that overlap share the errors of their fragment.
             Call::Contested(base)
         } else if self.is_deep {
             Call::Stop(Stop::Repeat)
@@ -218,6 +225,7 @@ pub struct Reach {
     long_dip: Option<usize>,
     /// Whether the reads in the last dip had long agreed with others before it.
     trusts_last_read: bool,
+    keeps_all: bool,
     k: usize,
 }
 
@@ -247,6 +255,9 @@ impl Reach {
 
     /// The length of the consensus that is kept, and why it ends there, given why the calling ended.
     pub fn kept(&self, stop: Stop) -> (usize, Stop) {
+        if self.keeps_all {
+            return (self.called, stop);
+        }
         let limit = self.long_dip.map_or(usize::MAX, |start| start + MOST_UNCONFIRMED_WRITTEN + self.k);
         let by_one_read = if self.trusts_last_read { self.k.saturating_sub(LEAST_CONFIRMED_IN_ANCHOR) } else { 0 };
         let len = limit.min(self.called).min(self.confirmed + by_one_read);

@@ -8,7 +8,7 @@
 //!
 //! 1. **Survey the depths.** The [checked guess](crate::UnitigDepths) gives the depth of one copy. A
 //!    [`DepthSurvey`] of all unitigs measures the GC bias. It also says whether
-//!    alleles are [collapsed](PairRules::collapses), unless the user has. From here on, every depth that is judged is
+//!    alleles are [collapsed](PairRules::collapses), unless the user has. In a mostly unique genome they are always looked for. From here on, every depth that is judged is
 //!    [corrected](PairRules::corrected) for the bias.
 //! 2. **Merge alleles**, if they are collapsed. Of each simple [`Bubble`] whose depths show two alleles, one arm is
 //!    [taken out](PairRules::merged_arm). The other [gains its reads](PairRules::merged_count), and becomes one unitig
@@ -41,6 +41,7 @@
 //!    [some hops](ROUTING_HOPS) before and after each time. Then two ends are joined if each
 //!    [offers](PairRules::offers_join) that to the other, and if the anchors [agree well enough](PairRules::may_overlap) where they
 //!    overlap. Where alleles are collapsed, an end is *refused* if it offers to join a fork that offers to join another.
+//!    In a mostly unique genome, the ends that are left are then joined if their last bases [overlap](overlaps).
 //!    Last, chains are joined through a repeat of two copies, if one of them [leads back to it](loops).
 //! 9. **Spell** each chain of joined anchors, with the sequence of each connection between them. A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. One that is
@@ -74,6 +75,7 @@ mod inserts;
 pub mod loops;
 pub mod mate_pairs;
 mod modes;
+pub mod overlaps;
 mod paths;
 mod placement;
 mod recruit;
@@ -118,10 +120,15 @@ pub struct PairRules {
     pub is_heterozygous: bool,
     /// Whether it shows that, or would if the reads were not so thin.
     pub may_be_heterozygous: bool,
+    /// Whether it shows that a part of the sample may be, or the user has asked for alleles to be collapsed.
+    pub may_have_alleles: bool,
     /// Whether the haplotypes differ so much that most k-mers belong to only one of them.
     pub is_mostly_alleles: bool,
     /// Whether over two thirds do.
     pub is_highly_heterozygous: bool,
+    /// Whether the genome is [mostly unique](crate::RoundSpec::is_mostly_unique). Two similar sequences are then far more often
+    /// variants of one place than two copies, and a short overlap or a single read can tell what follows an end.
+    pub is_mostly_unique: bool,
     /// Whether alleles are looked for, and collapsed where they are found.
     pub collapses: bool,
     /// Whether the user wants both alleles in the contigs.
