@@ -19,7 +19,7 @@ const PLACEMENTS_PER_CONTRADICTION: u64 = 4;
 /// Nor if their genome has fewer than this share of the anchors, as at 1.3% of divergence. Two haplotypes never give less than 88%.
 const LEAST_SHARED_PERCENT: u128 = 67;
 /// That of an inbred sample must have this share, less half of what errors take, since real ones recur. For HiFi reads, that allows
-/// 0.25% of divergence.
+/// 0.25% of divergence. For noisy reads it is the lesser limit, and then holds for any sample.
 const LEAST_SHARED_PERCENT_IF_INBRED: u128 = 95;
 /// Shorter contigs have too few surveyed anchors to show that.
 const LEAST_SURVEYED_BASES: u64 = 100_000;
@@ -107,8 +107,9 @@ impl Survey {
         let [alone, with_another] = [self.alone, self.with_another].map(|counts| counts.map(u128::from));
         let missed_percent = 100 * with_another[1].saturating_sub(with_another[0]) / with_another[1].max(1);
         let is_strict = self.is_inbred && self.contig_bases >= LEAST_SURVEYED_BASES;
-        let if_inbred = if is_strict { LEAST_SHARED_PERCENT_IF_INBRED - missed_percent / 2 } else { 0 };
-        100 * alone[0] * with_another[1] < LEAST_SHARED_PERCENT.max(if_inbred) * alone[1] * with_another[0]
+        let if_inbred = LEAST_SHARED_PERCENT_IF_INBRED - missed_percent / 2;
+        let least = if is_strict { if_inbred } else { if_inbred.min(LEAST_SHARED_PERCENT) };
+        100 * alone[0] * with_another[1] < least * alone[1] * with_another[0]
     }
 
     /// Adds up two surveys.

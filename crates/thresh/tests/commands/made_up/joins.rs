@@ -381,3 +381,25 @@ fn long_reads_that_differ_as_alleles_do_are_used_only_if_the_sample_has_alleles(
         assert!(are_used(&sample, &[own, foreign].concat()), "{seed}");
     }
 }
+
+/// Gives the figures of 25x of long reads from a genome with repeats. `spacing` says how often a read has an error, given its number
+/// and that of the stretch of 20 bases.
+fn noisy_long_reads(spacing: impl Fn(usize, usize) -> usize) -> Value {
+    let mut sample = Sample::new(1);
+    let repeat = sample.random(3000);
+    let genome = [(); 6].map(|()| sample.random(30_000)).join(&repeat);
+    sample.read(&genome, 30);
+    let mut read = |number| {
+        let first = sample.rng.usize(..genome.len() / 20 - 500);
+        (first..first + 500).map(|at| sample.mutated(&genome[20 * at..][..20], spacing(number, at))).collect()
+    };
+    let reads: Vec<String> = (0..genome.len() / 400).map(&mut read).collect();
+    sample.write_long_reads(&reads);
+    sample.assemble_like_reference(LONG)["long_reads"].clone()
+}
+
+#[test]
+fn noisy_long_reads_are_used_although_their_errors_recur() {
+    let found = noisy_long_reads(|_, stretch| if thresh_dna::mix(stretch as u64).is_multiple_of(3) { 6 } else { 15 });
+    assert!(found["used"] == true && found["joins"] == 5, "{found}");
+}
