@@ -48,7 +48,8 @@ impl LongReadUse {
             depth: survey.placed_bases as f64 / survey.contig_bases.max(1) as f64,
             difference_rate: survey.difference_rate(),
             error_rate: (compared >= LEAST_COMPARED)
-                .then(|| errors as f64 / compared as f64)
+                // The votes see only the best reads, and errors that touch as one.
+                .then(|| (errors as f64 / compared as f64).max(survey.least_error_rate().unwrap_or(0.0)))
                 .or(survey.difference_rate()),
             used: survey.verdict().is_ok(),
             cuts,

@@ -140,6 +140,14 @@ impl Survey {
         (self.long_placements > 0 && self.hits > 0).then(|| 1.0 - libm::pow(survival, 1.0 / ANCHOR_BASES as f64))
     }
 
+    /// A bound below their errors for each base. Other differences are shared: those of a relative by all reads, and those of the other
+    /// haplotype by half, which shows only half of them.
+    pub fn least_error_rate(&self) -> Option<f64> {
+        let [alone, with_another] = [self.alone, self.with_another].map(|[hits, reads]| hits as f64 / reads as f64);
+        let shared = 1.0 - libm::pow(alone / with_another, 1.0 / ANCHOR_BASES as f64);
+        self.difference_rate().filter(|_| self.with_another[0] > 0).map(|rate| rate - 2.0 * shared.max(0.0))
+    }
+
     /// Says why the reads cannot be used, if they cannot.
     pub fn verdict(&self) -> Result<(), Unused> {
         if 10 * self.placed_bases <= LEAST_DEPTH_TENTHS * self.contig_bases {

@@ -403,3 +403,10 @@ fn noisy_long_reads_are_used_although_their_errors_recur() {
     let found = noisy_long_reads(|_, stretch| if thresh_dna::mix(stretch as u64).is_multiple_of(3) { 6 } else { 15 });
     assert!(found["used"] == true && found["joins"] == 5, "{found}");
 }
+
+#[test]
+fn the_own_long_reads_of_an_inbred_sample_differ_from_it_only_by_their_errors() {
+    let found = noisy_long_reads(|number, _| [8, 10, 15, 50][number % 4]);
+    let [errors, differences] = ["error_rate", "difference_rate"].map(|it| found[it].as_f64().unwrap());
+    assert!(errors > 0.045 && differences - errors < 0.005, "{found}");
+}
