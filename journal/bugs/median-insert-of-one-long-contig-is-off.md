@@ -1,4 +1,4 @@
-# The median insert of a genome in very few contigs is off (open in part)
+# The median insert of a genome in very few contigs is off
 
 **Found by.** An independent tester of the manual's promises, a model.
 
@@ -18,5 +18,6 @@
 
 **Cost.** None was seen.
 
-**Still open.** With under about ten contigs, chance still moves the median of a broad library by over 1%. More reads would need the middles of long anchors in the index, which was not tried.
-[The script](../../tests/known/genomes/median-insert-of-one-long-contig-is-off.py) is expected to fail.
+**A second fix.** With under about ten contigs, chance still moved the median of a broad library by over 1%. If the anchors have shown fewer than 5,000 reads, the lanes are now
+measured again in the contigs, as lanes in doubt already were. That index reaches 30 kb from each end, so one contig at 40x gives about 7,000 reads for 280. Only the reported quartiles come from there.
+It costs such a job one more lookup of its reads. `the_median_insert_of_a_broad_library_is_right_beside_one_contig` fails without it.

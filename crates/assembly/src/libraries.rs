@@ -13,6 +13,8 @@ use crate::reads::{Lane, Reads};
 
 /// A lane with fewer pairs than this is not worth indexing the contigs for.
 const LEAST_PAIRS: u64 = 500;
+/// So many reads of a broad library give its median insert to within 1%. Anchors show only the few that lie near their ends.
+const AMPLE_READS: u64 = 5000;
 /// The read lengths and the median inserts of the lanes of one library differ by less than one part in so many.
 const ALIKE_PARTS: u64 = 10;
 
@@ -45,13 +47,14 @@ impl<'a> Libraries<'a> {
         Self { lanes: lanes.collect(), has_joined: samples.is_some() }
     }
 
-    /// The ordinary lanes of pairs that the anchors have not shown to be paired-end reads alone.
+    /// The ordinary lanes of pairs that the anchors have not shown to be paired-end reads alone, or have measured only roughly.
     pub fn in_doubt(&self) -> Vec<usize> {
+        let measured: u64 = self.lanes.iter().flat_map(|it| &it.inserts).map(|it| it.sizes.at_least(0)).sum();
         let is_in_doubt = |it: &Measured| {
             it.given_as() == GivenAs::Ordinary
                 && it.lengths.pairs >= LEAST_PAIRS
                 && it.failed_mates().is_none()
-                && it.inserts.as_ref().is_none_or(Inserts::may_have_distant_pairs)
+                && it.inserts.as_ref().is_none_or(|inserts| inserts.may_have_distant_pairs() || measured < AMPLE_READS)
         };
         (0..self.lanes.len()).filter(|&lane| is_in_doubt(&self.lanes[lane])).collect()
     }
@@ -96,7 +99,7 @@ impl Measured<'_> {
             Some(Ok(_)) => Kind::MatePairs,
             Some(Err(NoMatePairs::HiC)) => Kind::HiC,
             _ if self.lengths.looks_ligated() => Kind::HiC,
-            Some(Err(NoMatePairs::Short)) => Kind::PairedEnd,
+            Some(Err(NoMatePairs::Short { .. })) => Kind::PairedEnd,
             _ if self.lengths.pairs > 0 && self.inserts.is_some() => Kind::PairedEnd,
             _ => self.lengths.kind(),
         }
@@ -111,8 +114,19 @@ impl Measured<'_> {
     fn median(&self) -> Option<u64> {
         match &self.in_contigs {
             Some(Ok(inserts)) => Some(inserts.median),
-            _ => self.inserts.as_ref().map(|inserts| inserts.quartiles[1]),
+            _ => self.short_inserts().map(|inserts| inserts.quartiles[1]),
         }
+    }
+
+    /// The inserts that the anchors have shown, with the quartiles that rest on more reads.
+    fn short_inserts(&self) -> Option<Inserts> {
+        let inserts = self.inserts.clone()?;
+        Some(match self.in_contigs {
+            Some(Err(NoMatePairs::Short { measured: (quartiles, reads) })) if reads > inserts.sizes.at_least(0) => {
+                Inserts { quartiles, ..inserts }
+            }
+            _ => inserts,
+        })
     }
 
     /// Whether another lane belongs to this library. One that is too small to be measured goes by its read lengths.
@@ -154,7 +168,7 @@ impl Measured<'_> {
             (_, Err(NoMatePairs::HiC)) => {
                 "look like Hi-C pairs; give them with --hic R1,R2 if they are, and otherwise check that the files are in step"
             }
-            (_, Err(NoMatePairs::Short)) if has_joined && self.inserts.is_none() => {
+            (_, Err(NoMatePairs::Short { .. })) if has_joined && self.inserts.is_none() => {
                 "only count towards the graph, since too few of them could be placed at the last k; give a lesser one with -k \
                  if they are much shorter than the other reads"
             }
@@ -168,7 +182,7 @@ impl Measured<'_> {
         let inserts = match (&self.in_contigs, kind) {
             (Some(Ok(inserts)), _) => Some(inserts.clone()),
             (_, Kind::HiC) => None,
-            _ => self.inserts.as_ref().map(LibraryInserts::of),
+            _ => self.short_inserts().as_ref().map(LibraryInserts::of),
         };
         let used_for = match (self.given_as(), kind) {
             (GivenAs::MatePairs, Kind::MatePairs) => UsedFor::Scaffolds,

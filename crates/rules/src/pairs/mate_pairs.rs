@@ -12,7 +12,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Depth, PairRules, Position};
+use super::{Depth, LONGEST_INSERT, PairRules, Position, modes};
 use crate::format::Visit;
 use crate::{Coverage, UnitigEnd};
 
@@ -139,6 +139,8 @@ pub struct MateSample {
     rooms: [Histogram; 2],
     /// Those whose mate is there, by the steps between the starts of the two.
     inserts: [Histogram; 2],
+    /// The reads that face their mate and have room for any ordinary insert, by its size in bases.
+    short: Histogram,
     /// The reads whose mate is on the same strand of their contig, once for each side on which their room is known.
     on_one_strand: u64,
 }
@@ -156,6 +158,9 @@ impl MateSample {
                 self.on_one_strand += u64::from(is_on_one_strand);
                 let insert = mate.and_then(|mate| read.distances[side].checked_sub(mate.distances[1 - side]));
                 insert.inspect(|&insert| self.inserts[side].add(steps(insert), 1));
+                let has_room = side == 0 && usize::from(read.distances[side]) >= LONGEST_INSERT;
+                let short = insert.map(usize::from).filter(|&size| has_room && size <= LONGEST_INSERT);
+                short.inspect(|&size| self.short.add(size, 1));
             }
         }
     }
@@ -163,6 +168,7 @@ impl MateSample {
     /// Adds the sample of other pairs.
     pub fn merge(&mut self, other: &Self) {
         self.on_one_strand += other.on_one_strand;
+        self.short.merge(&other.short);
         for side in 0..2 {
             self.rooms[side].merge(&other.rooms[side]);
             self.inserts[side].merge(&other.inserts[side]);
@@ -177,6 +183,14 @@ impl MateSample {
             let with_room = self.rooms[side].at_least(steps);
             (LEAST_ROOM * with_room >= all).then(|| (STEP * steps + STEP / 2, 1_000_000 * reads / with_room))
         })
+    }
+
+    /// See [`NoMatePairs::Short`]. A size is known only to a step, so it is spread over one.
+    fn short_inserts(&self) -> ([u64; 3], u64) {
+        let near =
+            |size: usize| self.short.0.iter().take(size + STEP / 2 + 1).skip(size.saturating_sub(STEP / 2)).sum();
+        let sizes = Vec::from_iter((0..LONGEST_INSERT).map(|size| (size as u64, near(size))));
+        ([250, 500, 750].map(|permille| modes::quantile(&sizes, permille)), self.short.at_least(0))
     }
 
     /// Whether the pairs within the contigs are not just short ones, and have no one orientation.
@@ -199,7 +213,7 @@ impl MateSample {
         let (side, all) = (usize::from(faces_outwards), (0..2).flat_map(|side| self.shares(side)).map(|it| it.1).sum());
         let long_percent = 100 * sum(&long[side]) / u64::max(all, 1);
         if long_percent < LEAST_LONG_PERCENT && self.inserts.iter().any(|it| it.at_least(0) >= LEAST_READS) {
-            return Err(NoMatePairs::Short);
+            return Err(NoMatePairs::Short { measured: self.short_inserts() });
         }
         if self.inserts[side].at_least(SHORTEST_INSERT / STEP) < LEAST_READS || long_percent == 0 {
             return Err(NoMatePairs::TooFew);
@@ -252,7 +266,10 @@ pub enum NoMatePairs {
     /// Too few of its pairs lie within one contig.
     TooFew,
     /// Nearly all of them are short.
-    Short,
+    Short {
+        /// The lower quartile, the median and the upper quartile of their inserts, and the number of reads that those rest on.
+        measured: ([u64; 3], u64),
+    },
     /// They lie far apart in all orientations.
     HiC,
 }
@@ -264,7 +281,7 @@ impl NoMatePairs {
             Self::TooFew => {
                 "too few of them lie within one contig to measure their inserts; check that they are of this sample"
             }
-            Self::Short => {
+            Self::Short { .. } => {
                 "nearly all of their inserts are short, or the contigs are too short to hold the long ones; if they are \
                  paired-end reads, give them with -1 and -2"
             }

@@ -403,3 +403,19 @@ fn evaluate_gives_no_second_completeness_where_variants_lie_among_the_errors() {
     let whole = evaluate(&sample, &[genome, array])["kmer_completeness_without_errors"].as_f64();
     assert!(whole > Some(0.99), "{whole:?}");
 }
+
+#[test]
+fn the_median_insert_of_a_broad_library_is_right_beside_one_contig() {
+    for seed in 1..=4 {
+        let mut sample = Sample::new(seed);
+        let genome = sample.random(100_000);
+        for _ in 0..13_000 {
+            let len = (0..3).map(|_| sample.rng.usize(50..=316)).sum::<usize>();
+            let start = sample.rng.usize(..genome.len() - 1000);
+            sample.read_fragment(&genome[start..start + len]);
+        }
+        let run = sample.assemble("");
+        let median = run["libraries"][0]["inserts"]["median"].as_u64().unwrap();
+        assert!(run["contigs"] == 1 && median.abs_diff(549) <= 5, "{seed}: {median}");
+    }
+}
