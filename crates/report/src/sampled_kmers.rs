@@ -58,7 +58,8 @@ pub(crate) fn unassembled_share(kmers: &[SampledKmer], usual: f64) -> f64 {
 /// the rarer the more reads have them.
 pub(crate) fn has_minor_variants(kmers: &[SampledKmer], usual: f64) -> bool {
     let pairs = kmers.iter().map(|it| (f64::from(it.count), f64::from(it.count) + f64::from(it.variant_count)));
-    let of_one_copy = pairs.filter(|(_, both)| (0.6 * usual..1.4 * usual).contains(both));
+    // Two mates that overlap share the errors of PCR.
+    let of_one_copy = pairs.filter(|&(count, ref both)| count > 2.0 && (0.6 * usual..1.4 * usual).contains(both));
     let with_share = |shares: Range<f64>| {
         of_one_copy.clone().filter(|(count, both)| shares.contains(&(count / both))).count() as f64
     };

@@ -323,3 +323,16 @@ fn a_thin_genome_and_its_contaminant_are_not_taken_for_one_uneven_peak() {
         assert!((7.0..11.0).contains(&depth), "{seed}: one copy has {depth} at k={}", last_k(&run));
     }
 }
+
+#[test]
+fn a_second_strain_is_named_in_an_uneven_library_with_errors_of_pcr_and_only_then() {
+    for (second_fragments, is_named) in [(25.0, true), (0.0, false)] {
+        let mut sample = Sample::new(1);
+        let genome = sample.random(200_000);
+        let second = sample.mutated(&genome, 250);
+        sample.read_after_pcr(&genome, 125.0 - second_fragments, 0.45);
+        sample.read_after_pcr(&second, second_fragments, 0.45);
+        let codes = sample.assemble("")["warning_codes"].to_string();
+        assert_eq!(codes.contains("mixed-individuals"), is_named, "{codes}");
+    }
+}
