@@ -209,7 +209,7 @@ impl<'a> Extender<'a> {
                 if votes == [0; 4] && caller.short_overlaps().any(|overlap| self.try_overlap(seed, overlap)) {
                     votes = self.votes();
                 }
-                let call = caller.call(votes, &self.consensus, &reach);
+                let call = caller.call(votes, || self.votes_of_overhangs(), &self.consensus, &reach);
                 let (base, penalty) = match call {
                     Call::Clear(base) | Call::Contested(base) | Call::Unconfirmed(base) => (base, 1),
                     Call::Allele(base) => (base, MOST_MISMATCHES),
@@ -320,6 +320,12 @@ impl<'a> Extender<'a> {
         self.voters.truncate(kept);
         // No more than 255 reads vote, so no byte overflows.
         votes.to_le_bytes()
+    }
+
+    /// The part of the last votes that the overhangs have cast.
+    fn votes_of_overhangs(&self) -> [u8; 4] {
+        let overhangs = self.voters.iter().filter(|it| it.read.header.insert_start().is_none());
+        overhangs.map(|it| 1_u32 << (8 * it.vote)).sum::<u32>().to_le_bytes()
     }
 
     /// Charges the voters that have not voted for `base`, and drops those with too many mismatches.

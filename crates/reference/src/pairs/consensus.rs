@@ -127,9 +127,12 @@ fn vote(context: &[u8], reads: &[Read], inserts: &Inserts, caller: Caller) -> Ex
                 }
             }
         }
-        let mut votes = [0; 4];
-        voters.iter().filter_map(|voter| voter.base_at(position)).for_each(|base| votes[usize::from(base)] += 1);
-        let call = caller.call(votes, &consensus[..], &reach);
+        let votes = |with_mates: bool| {
+            let (mut votes, voters) = ([0; 4], voters.iter().filter(|it| with_mates || !it.is_mate));
+            voters.filter_map(|voter| voter.base_at(position)).for_each(|base| votes[usize::from(base)] += 1);
+            votes
+        };
+        let call = caller.call(votes(true), || votes(false), &consensus[..], &reach);
         let (base, penalty) = match call {
             Call::Clear(base) | Call::Contested(base) | Call::Unconfirmed(base) => (base, 1),
             Call::Allele(base) => (base, MOST_MISMATCHES),

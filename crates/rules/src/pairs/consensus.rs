@@ -21,7 +21,8 @@
 //!
 //! **In a repeat.** If the votes end in [`Stop::Repeat`], the end is extended once more by its overhangs alone, and the longer
 //! result is kept, with that stop. Their places are exact, so they cross a tandem repeat that a read spans, in which
-//! the mates of later units would have outvoted them.
+//! the mates of later units would have outvoted them. Where alleles are expected, the mates that leave an array look like one. So within an array, a base that only
+//! mates have gives way to one that two overhangs have.
 //!
 //! **Where the reads are thin.** A base is *confirmed* if it has at least two votes more than each other base, or if it
 //! is called despite several votes for another. The first extension of an end takes no other base. A later one, which
@@ -175,9 +176,16 @@ impl Caller {
         }
     }
 
-    /// Decides from the number of votes for each base. `consensus` is the context and the extension so far.
+    /// Decides from the number of votes for each base. `of_overhangs` gives those of the overhangs alone, and `consensus` is the context
+    /// and the extension so far.
     #[inline(always)]
-    pub fn call(self, votes: [u8; 4], consensus: &(impl Consensus + ?Sized), reach: &Reach) -> Call {
+    pub fn call(
+        self,
+        votes: [u8; 4],
+        of_overhangs: impl FnOnce() -> [u8; 4],
+        consensus: &(impl Consensus + ?Sized),
+        reach: &Reach,
+    ) -> Call {
         let base = (0..4).max_by_key(|&base| votes[base]).expect("there are four bases");
         let rival = (0..4).filter(|&other| other != base).map(|other| votes[other]).max().expect("three are left");
         let (top, rival, base) = (u32::from(votes[base]), u32::from(rival), base as u8);
@@ -192,9 +200,17 @@ impl Caller {
                 _ => Call::Stop(Stop::OutOfReads),
             };
         }
-        if top >= 8 * rival {
+        let exact = of_overhangs();
+        let (is_of_mates, by_overhangs) =
+            (exact[usize::from(base)] == 0, (0..4).filter(|&it| exact[it] >= 2).max_by_key(|&it| exact[it]));
+        let may_be_allele = || self.expects_alleles && (self.is_surely_one_copy || !consensus.has_tandem_repeat());
+        if let Some(other) =
+            by_overhangs.filter(|_| is_of_mates && consensus.ends_in_tandem_repeat() && may_be_allele())
+        {
+            Call::Allele(other as u8)
+        } else if top >= 8 * rival {
             Call::Contested(base)
-        } else if self.expects_alleles && (self.is_surely_one_copy || !consensus.has_tandem_repeat()) {
+        } else if may_be_allele() {
             Call::Allele(base)
         } else if consensus.has_tandem_repeat() {
             Call::Stop(Stop::Repeat)

@@ -410,3 +410,15 @@ fn the_own_long_reads_of_an_inbred_sample_differ_from_it_only_by_their_errors() 
     let [errors, differences] = ["error_rate", "difference_rate"].map(|it| found[it].as_f64().unwrap());
     assert!(errors > 0.045 && differences - errors < 0.005, "{found}");
 }
+
+#[test]
+fn mates_that_leave_an_array_of_short_units_early_seldom_pass_for_an_allele() {
+    let (mut sample, mut lengths) = (Sample::new(1), (40..100).cycle());
+    let (genome, probes) = sample.with_arrays(180, 2100, |it| it.random(lengths.next().unwrap()).repeat(4));
+    for haplotype in [sample.mutated(&genome, 250), genome.clone()] {
+        sample.read(&haplotype, 25);
+    }
+    sample.assemble("");
+    let errors = sample.errors_of_distance(&genome, &probes);
+    assert!(errors.iter().filter(|&&it| it > 0).count() <= 3, "{errors:?}");
+}
