@@ -211,14 +211,17 @@ impl Guess {
         (at(k), self.has_second_k(facts, k).then(|| at(2 * k + 1)))
     }
 
-    /// Whether half of the genome has one copy at a small k, and it has no subgenomes that share much of the rest.
+    /// Whether half of the genome has one copy at a small k, nearly as much as at a greater one, and it has no subgenomes that share much of the rest.
     pub(crate) fn is_mostly_unique(self, facts: &ReadFacts) -> bool {
         let by_copies = |depths: &Depths, copy| [0.25..1.6, 1.6..3.5, 3.5..1e9].map(|it| occurrences(depths, copy, it));
         // The peak of thin reads is so wide that it passes for subgenomes, unless a lesser k leaves room for a second.
         let k = KS.into_iter().find(|&k| self.has_second_k(facts, k)).unwrap_or(self.small_k(facts));
         let ([one, few, many], longer) = self.at_two_ks(facts, k, by_copies);
         let has_subgenomes = 4.0 * few > one && longer.is_none_or(|it| it[1] / it[0] < 0.75 * few / one);
-        one >= few + many && !has_subgenomes
+        // The copies of old repeats differ, but a small k does not tell them apart. A deep molecule weighs the same at any k.
+        let share_of_one = |[one, few, many]: [f64; 3]| one / (one + few + many);
+        let needs_greater_k = longer.is_some_and(|it| share_of_one([one, few, many]) < 0.85 * share_of_one(it));
+        one >= few + many && !has_subgenomes && !needs_greater_k
     }
 
     /// Roughly, the share of the bases at which two haplotypes differ.

@@ -336,3 +336,15 @@ fn a_second_strain_is_named_in_an_uneven_library_with_errors_of_pcr_and_only_the
         assert_eq!(codes.contains("mixed-individuals"), is_named, "{codes}");
     }
 }
+
+#[test]
+fn a_haploid_that_is_mostly_old_transposons_gets_no_round_at_a_small_k() {
+    let sandbox = Sample::new(1).sandbox;
+    let recipe = "--profile plant --ploidy 1 --heterozygosity 0 --organelles 0 --genome-size 1M --coverage 30";
+    for (transposons, rounds) in [(0.85, 1), (0.1, 2)] {
+        let reads = sandbox.simulate(&format!("{recipe} --transposon-age 0.1 --transposons {transposons}")).join(" ");
+        sandbox.run(&format!("assemble --nodes 1 -t 3 --force -o out {reads}"));
+        assert_eq!(sandbox.json("out/run.json")["rounds"].as_array().unwrap().len(), rounds, "{transposons}");
+        std::fs::remove_dir_all(sandbox.path("reads")).unwrap();
+    }
+}
