@@ -5,11 +5,11 @@ use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
 use thresh_report::{HifiUse, Library, LongReadUse, Pairing, Round};
-use thresh_rules::Rules;
 use thresh_rules::measure::EarlierGraph;
 use thresh_rules::pairs::PairRules;
 use thresh_rules::table::DepthScale;
 use thresh_rules::warning::Warning;
+use thresh_rules::{Rules, UnitigDepths};
 use thresh_table::Tally;
 
 use crate::checkpoint::{Checkpoint, Slot};
@@ -32,12 +32,14 @@ pub(crate) struct Assembly {
 }
 
 /// What the depths of the unitigs have shown, before any alleles were merged.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Surveyed {
     pub rules: PairRules,
     /// The substitutions that have half of one copy's depth, and those that have all of it.
     pub substitutions: [u64; 2],
     pub merged_bubbles: u64,
+    /// The depths of the unitigs, before any were merged.
+    pub depths: UnitigDepths,
 }
 
 /// One node's share of all that is published.
@@ -113,7 +115,8 @@ pub struct Statistics {
 
 /// Saves an assembly. The whole team must call this.
 pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
-    let (summary, graph) = ((assembly.rules, assembly.kmers, assembly.surveyed, &assembly.statistics), &assembly.graph);
+    let (summary, graph) =
+        ((assembly.rules, assembly.kmers, &assembly.surveyed, &assembly.statistics), &assembly.graph);
     slot.save(&summary, graph.parts(), |index| Ok(graph.part(index)?))?;
     Ok(assembly)
 }

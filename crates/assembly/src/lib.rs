@@ -51,6 +51,7 @@ mod sample_memo;
 mod saved_sequences;
 mod saved_tasks;
 mod scaffolds;
+mod second_genome;
 mod series;
 mod sketch;
 mod stage;
@@ -62,9 +63,9 @@ use std::sync::Arc;
 use thresh_dna::Spectrum;
 use thresh_exchange::Result;
 use thresh_graph::Sequences;
-use thresh_rules::RoundSpec;
-use thresh_rules::pairs::{PairRules, Unusable};
+use thresh_rules::pairs::Unusable;
 use thresh_rules::warning::Code;
+use thresh_rules::{Checked, RoundSpec};
 
 use crate::carry::Carried;
 pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role, Slot, save_value};
@@ -190,9 +191,9 @@ fn build_graph<'a>(
     let graph = run_rounds(context, tables, guessed, used);
     let Some(sample) = sample else { return graph };
     let check = move |mut assembly: Assembly| {
-        let (shown @ PairRules { fits_size, .. }, has_pairs) = (surveyed(context, &assembly)?, used != Use::Contigs);
+        let (Checked { copy_tenths, fits_size }, has_pairs) = (sample.check(context, &assembly)?, used != Use::Contigs);
         assembly.statistics.fits_size = fits_size;
-        let Some(rounds) = sample.corrected(context, guessed, has_pairs, &shown) else { return Ok(assembly) };
+        let Some(rounds) = sample.corrected(context, guessed, has_pairs, copy_tenths) else { return Ok(assembly) };
         drop(assembly);
         if let (0, Some(&RoundSpec { k, copy_tenths: Some(copy_tenths), .. })) = (context.team.rank(), rounds.last()) {
             let depth = copy_tenths as f64 / 10.0;
@@ -202,7 +203,7 @@ fn build_graph<'a>(
         }
         context.progress.set_course(course(context, &rounds, has_pairs));
         let mut assembly = run_rounds(context, tables, &rounds, used).run()?;
-        assembly.statistics.fits_size = fits_size || surveyed(context, &assembly)?.fits_size;
+        assembly.statistics.fits_size = fits_size;
         Ok(assembly)
     };
     graph
@@ -231,15 +232,6 @@ fn run_rounds<'a>(context: &'a Context, tables: &'a Tables, rounds: &[RoundSpec]
     let last = *rounds.last().expect("there is at least one round");
     carried.then_with_key("last round", (last, options, used), move |carried, key| {
         round::run(context, tables, carried, last, used, key)
-    })
-}
-
-/// What the depths of the last graph have shown. The whole team must call this.
-fn surveyed(context: &Context, Assembly { graph, rules, surveyed, .. }: &Assembly) -> Result<PairRules> {
-    let occurrences = |k| context.reads.summary.kmers(k);
-    Ok(match surveyed {
-        Some(surveyed) => surveyed.rules,
-        None => graph.survey(context.team, rules.copy_tenths)?.rules(context.options, rules.k, occurrences),
     })
 }
 

@@ -38,6 +38,7 @@ pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
         single: _,
         haplotypes: _,
         genome_size: _,
+        copy_depth_tenths: _,
         prefix: _,
     } = *options;
     (unitigs, min_contig_len)
@@ -177,6 +178,7 @@ fn finish<const W: usize>(
         rules,
         substitutions: survey.substitutions(rules.copy_tenths),
         merged_bubbles: changes.merged_arms,
+        depths: survey.depths,
     });
     Ok((Assembly { graph, rules: *rules, kmers, surveyed, statistics }, balance))
 }

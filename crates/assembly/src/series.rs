@@ -15,14 +15,17 @@ use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Buckets, Pool};
 use thresh_reads::{Batch, Summary};
-use thresh_rules::pairs::PairRules;
-use thresh_rules::{CENTRE_LENGTH, Guess, MOST_CENTRE_OCCURRENCES, Options, ReadFacts, RoundSpec, Sampling, Series};
+use thresh_rules::{
+    CENTRE_LENGTH, Check, Checked, Guess, MOST_CENTRE_OCCURRENCES, Options, ReadFacts, RoundSpec, Sampling, Series,
+};
 use thresh_table::{Spectra, Window};
 
 use crate::checkpoint::save_value;
 use crate::context::Context;
+use crate::contigs::Assembly;
 use crate::progress::Phase;
 use crate::sample_memo::{SampleMemo, Windows};
+use crate::second_genome::plain_depths;
 use crate::sketch::Sketch;
 use crate::stage::Stage;
 
@@ -58,15 +61,25 @@ pub(crate) fn choose(context: &Context, memo: &SampleMemo) -> Result<(Series, Op
 }
 
 impl Sample {
+    /// Checks the guess by the last graph. The whole team must call this.
+    pub fn check(&self, context: &Context, Assembly { graph, rules, surveyed, .. }: &Assembly) -> Result<Checked> {
+        let depths = match surveyed {
+            Some(surveyed) => &surveyed.depths,
+            None => &graph.survey(context.team, rules.copy_tenths)?.depths,
+        };
+        let check = Check::new(context.options, rules.k, rules.copy_tenths);
+        with_facts(context, &self.spectra, |facts| check.run(facts, depths, || plain_depths(context.team, graph)))
+    }
+
     /// See [`Series::corrected`].
     pub fn corrected(
         &self,
         context: &Context,
         guessed: &[RoundSpec],
         has_pairs: bool,
-        surveyed: &PairRules,
+        copy_tenths: u64,
     ) -> Option<Vec<RoundSpec>> {
-        let correct = |facts: &ReadFacts| Series::corrected(context.options, facts, guessed, has_pairs, surveyed);
+        let correct = |facts: &ReadFacts| Series::corrected(context.options, facts, guessed, has_pairs, copy_tenths);
         with_facts(context, &self.spectra, correct)
     }
 }
@@ -79,13 +92,14 @@ pub(crate) fn key_options(options: &Options) -> impl Serialize {
         unitigs,
         haplotypes,
         genome_size,
+        copy_depth_tenths,
         min_contig_len: _,
         gfa: _,
         trim: _,
         single,
         prefix: _,
     } = options;
-    (ks, min_count, unitigs, haplotypes, genome_size, single)
+    (ks, min_count, unitigs, haplotypes, genome_size, copy_depth_tenths, single)
 }
 
 fn with_facts<T>(

@@ -26,14 +26,17 @@ mod piles;
 mod reads;
 mod round;
 mod sample;
+mod second_genome;
 mod trim;
 mod unitig;
 mod walk;
 
+use std::convert::Infallible;
+
 use thresh_dna::{Spectrum, with_width};
 use thresh_reads::Summary;
 use thresh_rules::pairs::Unusable;
-use thresh_rules::{Carrying, Options, ReadFacts, RoundSpec, Rules, Series};
+use thresh_rules::{Carrying, Check, Options, ReadFacts, RoundSpec, Rules, Series, UnitigDepths};
 
 pub use crate::contigs::{Contig, Sequences};
 pub use crate::evaluation::{Evaluation, Record, evaluate, records};
@@ -136,8 +139,17 @@ fn checked_graph(reads: &Reads, options: &Options, facts: &ReadFacts, guessed: &
     if options.unitigs {
         return built;
     }
-    let shown = pairs::rules(&built.graph, reads, options, Some(&built.rules));
-    let Some(corrected) = Series::corrected(options, facts, guessed, has_pairs, &shown) else { return built };
+    let (Built { graph, rules, .. }, mut depths) = (&built, UnitigDepths::default());
+    graph.unitigs.iter().for_each(|unitig| depths.add(unitig.coverage(graph.k), graph.k));
+    // The cluster has merged any alleles by now.
+    let Ok(checked) = Check::new(options, graph.k, rules.copy_tenths).run(facts, &depths, || {
+        let of_pairs = pairs::rules(graph, reads, options, Some(rules));
+        let merged = (has_pairs && of_pairs.collapses).then(|| pairs::merge_alleles(graph, &of_pairs));
+        Ok::<_, Infallible>(second_genome::plain_depths(merged.as_ref().unwrap_or(graph)))
+    });
+    let Some(corrected) = Series::corrected(options, facts, guessed, has_pairs, checked.copy_tenths) else {
+        return built;
+    };
     drop(built);
     build_graph(reads, options, &corrected, has_pairs)
 }

@@ -39,7 +39,8 @@ pub(crate) fn sample_warnings(
     settled_size: Option<u64>,
 ) -> Vec<Warning> {
     let unlikely_size = options.genome_size.xor(settled_size).map(|size| unlikely_size(size as f64, genome));
-    let ploidy = doubtful_ploidy(genome, coverage, options.haplotypes).filter(|_| settled_size.is_none());
+    let ploidy = doubtful_ploidy(genome, coverage, options.haplotypes)
+        .filter(|_| settled_size.is_none() && options.copy_depth_tenths.is_none());
     let contaminants =
         [thin_contaminant(genome, unassembled, coverage, settled_size), deep_contaminant(genome, coverage)];
     let sizes = [Code::UnlikelyGenomeSize.if_any(unlikely_size), Code::DoubtfulPloidy.if_any(ploidy)];

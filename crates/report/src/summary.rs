@@ -68,8 +68,10 @@ impl Run {
 
     /// The reads of any heterozygous sample are also those of a polyploid. That is seldom worth a warning, but always true.
     fn doubt_of_haplotypes(&self) -> Option<String> {
-        let is_in_doubt =
-            |it: &Estimate| self.options.genome_size.is_none() && it.heterozygosity >= LEAST_HETEROZYGOSITY;
+        let is_in_doubt = |it: &Estimate| {
+            self.options.genome_size.or(self.options.copy_depth_tenths).is_none()
+                && it.heterozygosity >= LEAST_HETEROZYGOSITY
+        };
         let option = size_option(2.0 * self.estimate.filter(is_in_doubt)?.genome_size as f64);
         Some(format!(
             "ploidy: k-mers cannot tell haplotypes from close subgenomes; if these are subgenomes, give {option}"

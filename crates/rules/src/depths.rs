@@ -1,4 +1,4 @@
-//! Finds the peaks among the depths of some k-mers. The [early guess](crate::Guess) and [its check](crate::UnitigDepths) both
+//! Finds the peaks among the depths of some k-mers. The [early guess](crate::Guess) and [its check](crate::Check) both
 //! go by them.
 //!
 //! Depths are compared by their ratio, so a peak is as wide at any coverage. The contigs depend on the result, which must
@@ -24,6 +24,15 @@ impl Depths {
     /// Takes a histogram in which a depth of one is written as `unit`. What was read once is left out, as most errors are.
     pub fn new(histogram: &Spectrum, unit: u64) -> Self {
         Self(histogram.rows_in(unit + 1..).map(|(depth, kmers)| (depth as f64 / unit as f64, kmers as f64)).collect())
+    }
+
+    /// The k-mers of some of the depths.
+    pub fn only(&self, is_wanted: impl Fn(f64) -> bool) -> Self {
+        Self(self.0.iter().copied().filter(|row| is_wanted(row.0)).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// The sum over all k-mers of a function of their depth.

@@ -4,7 +4,7 @@
 //! of twice its size, so two copies are taken for haplotypes up to a divergence of about 1.4%, and for subgenomes beyond that.
 //! Subgenomes that differ unevenly share far more k-mers than their divergence suggests, and are known by a thinner peak.
 //!
-//! The guess chooses the [rounds](crate::Series), and the last graph [checks](crate::UnitigDepths) it. No reported figure comes
+//! The guess chooses the [rounds](crate::Series), and the last graph [checks](crate::Check) it. No reported figure comes
 //! from it.
 
 use std::ops::Range;
@@ -129,6 +129,15 @@ impl Guess {
     pub fn of(facts: &ReadFacts) -> Option<Self> {
         let guess = KS.into_iter().find_map(|k| Some(Self::at(facts, k, Self::depth_in(&facts.spectrum(k), k)?)))?;
         Some(guess.of_one_subgenome(facts).or_else(|| guess.of_uneven_reads(facts)).unwrap_or(guess))
+    }
+
+    /// The guess of a user who says that one copy is covered so many times, in tenths. A peak of about that depth says it more exactly.
+    pub(crate) fn stated(facts: &ReadFacts, coverage_tenths: u64) -> Option<Self> {
+        let (k, kmers) = (KS[1], (facts.occurrences)(KS[1]));
+        let bases = kmers + (k as u64 - 1) * (kmers - (facts.occurrences)(k + 1));
+        let depth = Self { size: 10.0 * bases as f64 / coverage_tenths as f64 }.depth(facts, k);
+        let mut peaks = Depths::new(&facts.spectrum(k), 1).peaks(|_| 1.0).into_iter().map(|it| it.0 - SHIFT_OF_PEAK);
+        (depth > 0.0).then(|| Self::at(facts, k, peaks.find(|peak| AT_PEAK.contains(&(peak / depth))).unwrap_or(depth)))
     }
 
     /// The right guess, if this one has taken the thinner half of one wide peak for alleles. Those would take a greater share of the

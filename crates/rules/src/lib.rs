@@ -37,7 +37,7 @@
 //!    [`Series::choose`] then chooses each k and solid threshold that the options leave open. It gives one series for
 //!    single reads and, if there are ordinary pairs, another for use with those.
 //! 3. **Build the graph.** Each k of the series has one *round*, as described below. The last leaves a cleaned graph of
-//!    unitigs. Their [depths](UnitigDepths) check the guess. If they refute it, the graph is built once more, by the
+//!    unitigs. Their depths [check](Check) the guess. If they refute it, the graph is built once more, by the
 //!    [corrected](Series::corrected) rounds.
 //! 4. **Join.** The ordinary pairs join those unitigs into contigs, as [`pairs`] describes. Where alleles are
 //!    [collapsed](Haplotypes), those of a simple bubble are merged first, and those that joining sets aside
@@ -92,7 +92,6 @@ mod check;
 pub mod chromosomes;
 pub mod circles;
 mod clean;
-mod contaminant;
 mod coverage;
 mod depths;
 mod ends;
@@ -111,6 +110,7 @@ mod peak;
 pub mod piles;
 mod rescue;
 mod sample;
+pub mod second_genome;
 mod series;
 pub mod table;
 mod thresholds;
@@ -120,9 +120,8 @@ pub mod warning;
 
 use thresh_dna::Kmer;
 
-pub use crate::check::UnitigDepths;
+pub use crate::check::{Check, Checked, UnitigDepths};
 pub use crate::clean::{CAUTIOUS_PASSES, EndKind, MOST_CLEANING_PASSES};
-pub use crate::contaminant::Contaminant;
 pub use crate::coverage::{Carrying, Coverage};
 pub use crate::ends::{UnitigEnd, UnitigId};
 pub use crate::guess::{Guess, ReadFacts};

@@ -25,6 +25,9 @@ pub struct Options {
     pub haplotypes: Haplotypes,
     /// The bases in one haplotype of the genome, if the user knows them. This decides which peak is that of one copy.
     pub genome_size: Option<u64>,
+    /// How many times the reads cover one copy of the genome, in tenths, if the user has stated that. It replaces the guess.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_depth_tenths: Option<u64>,
     /// What the names of the contigs begin with, unless `unitigs` is set.
     pub prefix: Cow<'static, str>,
 }
@@ -41,6 +44,7 @@ impl Options {
         single: false,
         haplotypes: Haplotypes::Auto,
         genome_size: None,
+        copy_depth_tenths: None,
         prefix: Cow::Borrowed("ctg"),
     };
 }

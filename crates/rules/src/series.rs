@@ -14,7 +14,6 @@ use thresh_dna::GREATEST_K;
 
 use crate::check::is_same_peak;
 use crate::depths::LEAST_PEAK;
-use crate::pairs::PairRules;
 use crate::piles::{MARK_LENGTH, Piling};
 use crate::thresholds::is_thin;
 use crate::trusted::LEAST_TRUSTED_COUNT;
@@ -63,29 +62,30 @@ pub struct Series {
 impl Series {
     /// Chooses the rounds by the early guess.
     pub fn choose(options: &Options, facts: &ReadFacts) -> Self {
-        let choice = Choice { options, facts, guess: options.needs_sample().then(|| Guess::of(facts)).flatten() };
+        let guess =
+            || options.copy_depth_tenths.map_or_else(|| Guess::of(facts), |tenths| Guess::stated(facts, tenths));
+        let choice = Choice { options, facts, guess: options.needs_sample().then(guess).flatten() };
         Self {
             with_pairs: (facts.pairs > 0 && !options.unitigs).then(|| choice.rounds(true)),
             without_pairs: choice.rounds(false),
         }
     }
 
-    /// The rounds that replace the `guessed` ones, if the graph of their last has [shown](crate::UnitigDepths) another depth of one
-    /// copy, or a contaminant that has misled the guess. They are not checked again. Only the last differs, unless that depth calls for a quite different k.
+    /// The rounds that replace the `guessed` ones, if the graph of their last has [shown](crate::Check) another depth of one
+    /// copy, which is given in tenths. They are not checked again. Only the last differs, unless that depth calls for a quite different k.
     pub fn corrected(
         options: &Options,
         facts: &ReadFacts,
         guessed: &[RoundSpec],
         has_pairs: bool,
-        &PairRules { copy_tenths, contaminant, .. }: &PairRules,
+        copy_tenths: u64,
     ) -> Option<Vec<RoundSpec>> {
         let (last, earlier) = guessed.split_last()?;
         let (times, depth) = (facts.times_given() as f64, copy_tenths as f64 / 10.0);
         // Without a guess, the rounds are those for reads that are too thin to make a peak.
-        let expected = last.copy_tenths.map_or(depth.min(times * LEAST_PEAK), |tenths| tenths as f64 / 10.0);
-        let depth =
-            contaminant.and_then(|it| it.depth_without(facts, last.k, depth / times)).map_or(depth, |it| times * it);
-        if is_same_peak(expected, depth) || (facts.occurrences)(last.k) == 0 {
+        let stands =
+            last.copy_tenths.map_or(is_same_peak(depth.min(times * LEAST_PEAK), depth), |it| it == copy_tenths);
+        if stands || (facts.occurrences)(last.k) == 0 {
             return None;
         }
         let choice = Choice { options, facts, guess: Some(Guess::at(facts, last.k, depth / times)) };

@@ -128,7 +128,7 @@ struct OneHost {
     seconds: f64,
 }
 
-fn parse_coverage(text: &str) -> Result<f64, &'static str> {
+pub fn parse_coverage(text: &str) -> Result<f64, &'static str> {
     let coverage = text.trim_end_matches(['x', 'X']).parse().ok();
     coverage.filter(|&it| it > 0.0).ok_or("give a positive number, such as 13")
 }

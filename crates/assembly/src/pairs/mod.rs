@@ -74,6 +74,7 @@ pub(crate) fn options(options: &Options) -> impl Serialize {
         trim: _,
         single: _,
         genome_size: _,
+        copy_depth_tenths: _,
         prefix: _,
     } = *options;
     (haplotypes, min_contig_len)
@@ -112,7 +113,7 @@ fn join_and_measure(
     mut assembly: Assembly,
     keys: [u64; 2],
 ) -> Result<Result<Finished, Unusable>> {
-    let surveyed = assembly.surveyed.expect("the graph was built for pairs");
+    let surveyed = assembly.surveyed.clone().expect("the graph was built for pairs");
     let (rules, mate_lanes) = (&surveyed.rules, context.reads_of(GivenAs::MatePairs).lanes);
     context.enter(rules.k, ANCHOR);
     let joined = with_batches(context, rules.k, &mate_lanes, |batches| {
@@ -198,8 +199,9 @@ fn spell<'a>(
 
 /// What the pairs have shown and done, for the report.
 fn describe(context: &Context, surveyed: &Surveyed, inserts: &Inserts, figures: Figures) -> Pairing {
-    let &Surveyed { rules, substitutions: [half_depth_substitutions, full_depth_substitutions], merged_bubbles } =
-        surveyed;
+    let &Surveyed {
+        rules, substitutions: [half_depth_substitutions, full_depth_substitutions], merged_bubbles, ..
+    } = surveyed;
     let Figures { anchors, repeats, alleles, joined_ends, .. } = figures;
     Pairing {
         shortest_insert: *inserts.ranges[0].start() as u64,

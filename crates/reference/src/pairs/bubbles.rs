@@ -8,7 +8,7 @@ use crate::junctions::End;
 use crate::walk::joined_at;
 
 /// Sets one arm of each such bubble aside, and joins the other to its flanks.
-pub(super) fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGraph {
+pub fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGraph {
     let (k, links) = (graph.k, graph.links());
     let coverage = |id: usize| graph.unitigs[id].corrected(rules);
     // The flank beyond an end, and the end of the other arm. At a junction that is its own reverse complement, every

@@ -21,6 +21,7 @@ use thresh_rules::pairs::{DepthSurvey, Inserts, MOST_LATER_EXTENSIONS, PairRules
 use thresh_rules::{Options, Rules};
 
 use self::anchors::Anchors;
+pub use self::bubbles::merge_alleles;
 use self::consensus::Extended;
 use self::joins::Layout;
 use self::recruit::{AnchorIndex, Recruited, has_indexed_kmer};
@@ -40,7 +41,7 @@ pub fn contigs(
 ) -> Result<(Scaffolded, Option<DistantPairs>), Unusable> {
     let (k, rules) = (graph.k, rules(graph, reads, options, round));
     if rules.collapses {
-        *graph = bubbles::merge_alleles(graph, &rules);
+        *graph = merge_alleles(graph, &rules);
     }
     let coverages = graph.unitigs.par_iter().map(|unitig| unitig.corrected(&rules)).collect();
     let anchors = Anchors { graph, rules, coverages };

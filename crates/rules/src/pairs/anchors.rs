@@ -7,7 +7,7 @@ use thresh_dna::Spectrum;
 
 use super::PairRules;
 use super::gc_bias::{GcBias, GcBin, GcSurvey};
-use crate::{Coverage, Haplotypes, Options, ReadFacts, Rules, UnitigDepths, UnitigEnd, UnitigId};
+use crate::{Check, Coverage, Haplotypes, Options, ReadFacts, Rules, UnitigDepths, UnitigEnd, UnitigId};
 
 /// A shorter unitig recruits too few reads to be extended, and its depth says little about its number of copies.
 pub(crate) const LEAST_ANCHOR_KMERS: u64 = 20;
@@ -36,7 +36,8 @@ pub struct DepthSurvey {
     copy_tenths: Option<u64>,
     /// The number of unitigs, however deep.
     pub unitigs: u64,
-    depths: UnitigDepths,
+    /// Their depths.
+    pub depths: UnitigDepths,
     /// The unitigs of exactly k k-mers, which is what a single substitution makes, for each [`GcBin`].
     substitutions: BTreeMap<u8, Spectrum>,
     /// Their ends at forks, by the mean count of all branches there together.
@@ -70,9 +71,9 @@ impl DepthSurvey {
         self.add(unitig, later_gc_bases + k as u64 / 2, k);
     }
 
-    /// See [`UnitigDepths::add_end`]. Only the ends of a graph for pairs are added.
+    /// Adds one end of a unitig, given all that end on its side of the junction, itself among them. Only the ends of a graph for
+    /// pairs are added.
     pub fn add_end(&mut self, unitig: Coverage, branches: impl Iterator<Item = Coverage> + Clone, k: usize) {
-        self.depths.add_end(unitig, branches.clone());
         if unitig.kmers == k as u64 && branches.clone().count() > 1 {
             let most = self.copy_tenths.map_or(u64::MAX, |copy_tenths| MOST_SURVEYED_COPIES * copy_tenths);
             self.forks.add(most.min(branches.map(Coverage::mean_tenths).sum()), 1);
@@ -82,7 +83,7 @@ impl DepthSurvey {
     /// Adds the survey of other unitigs of the same graph.
     pub fn merge(mut self, other: Self) -> Self {
         self.unitigs += other.unitigs;
-        self.depths.merge(&other.depths);
+        self.depths = self.depths.merge(other.depths);
         other.substitutions.iter().for_each(|(&bin, more)| self.substitutions.entry(bin).or_default().merge(more));
         self.forks.merge(&other.forks);
         self.by_gc.merge(&other.by_gc);
@@ -121,9 +122,10 @@ impl DepthSurvey {
     }
 
     /// The rules for the surveyed graph, given the number of k-mers in its reads at any k. They have the
-    /// [checked](UnitigDepths) depth of one copy.
+    /// guessed depth of one copy, or else the graph's own.
     pub fn rules(&self, options: &Options, k: usize, occurrences: impl Fn(usize) -> u64) -> PairRules {
-        let (copy_tenths, fits_size) = self.depths.copy_tenths(k, self.copy_tenths, options.genome_size);
+        let of_graph = || Check::new(options, k, None).of_one_genome(&self.depths).copy_tenths;
+        let copy_tenths = self.copy_tenths.unwrap_or_else(of_graph).max(1);
         let [half_depth, full_depth] = self.substitutions(copy_tenths);
         let has_alleles = half_depth >= LEAST_ALLELES.max(self.depths.kmers() / MOST_KMERS_PER_ALLELE)
             && self.forks_suit_alleles(half_depth, copy_tenths);
@@ -143,11 +145,6 @@ impl DepthSurvey {
         PairRules {
             k,
             copy_tenths,
-            fits_size,
-            contaminant: self
-                .depths
-                .contaminant(k, copy_tenths)
-                .filter(|_| !fits_size && self.copy_tenths == Some(copy_tenths)),
             gc_bias: self.gc_bias(copy_tenths, is_heterozygous),
             kmers_per_read,
             is_heterozygous,

@@ -6,7 +6,7 @@
 //!
 //! The pairs are the ordinary ones, and the [two ends](crate::library::ReadLengths::with_two_ends) of each longer single read.
 //!
-//! 1. **Survey the depths.** The [checked guess](crate::UnitigDepths) gives the depth of one copy. A
+//! 1. **Survey the depths.** The [checked guess](crate::Check) gives the depth of one copy. A
 //!    [`DepthSurvey`] of all unitigs measures the GC bias. It also says whether
 //!    alleles are [collapsed](PairRules::collapses), unless the user has. In a mostly unique genome they are always looked for. From here on, every depth that is judged is
 //!    [corrected](PairRules::corrected) for the bias.
@@ -98,7 +98,6 @@ pub use self::placement::{LONGEST_READ, Placement, SEARCHED_KMERS, needs_last_km
 pub use self::recruit::{Recruit, SIGNATURE_BASES, Signature};
 pub use self::routes::{ROUTING_HOPS, Route, TOLD_ANCHORS};
 pub use self::written::FLANK_BASES;
-use crate::Contaminant;
 
 /// The thresholds by which pairs are used on one graph. They come from [`DepthSurvey::rules`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,10 +107,6 @@ pub struct PairRules {
     /// The mean count, in tenths, of the k-mers of single-copy sequence. In a heterozygous sample, this is the count
     /// of a k-mer that both haplotypes have.
     pub copy_tenths: u64,
-    /// Whether that count was chosen to fit a given size of the genome.
-    pub fits_size: bool,
-    /// What may be a contaminant that has misled the guess.
-    pub contaminant: Option<Contaminant>,
     /// How that count varies with GC.
     pub gc_bias: GcBias,
     /// The mean number of k-mers in a read, which is at least 1.

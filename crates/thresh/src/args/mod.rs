@@ -132,6 +132,10 @@ pub struct Assembly {
     #[arg(long, value_name = "BASES", value_parser = thresh_simulate::parse_bases)]
     genome_size: Option<u64>,
 
+    /// How many times the reads cover one copy of the genome, both of its haplotypes together. It settles the same [default: estimated]
+    #[arg(long, value_name = "X", value_parser = crate::plan::parse_coverage, conflicts_with = "unitigs")]
+    copy_depth: Option<f64>,
+
     /// What the names of the contigs begin with. They are numbered from 1, longest first
     #[arg(long, value_name = "NAME", default_value = "ctg", value_parser = parse_prefix, conflicts_with = "unitigs")]
     prefix: String,
@@ -404,6 +408,7 @@ impl Assembly {
             min_contig_len,
             haplotypes,
             genome_size: None,
+            copy_depth: None,
             prefix: prefix.into(),
             gfa: false,
         }
@@ -422,6 +427,7 @@ impl Assembly {
             single: self.pairs_nothing(),
             haplotypes: self.haplotypes,
             genome_size: self.genome_size,
+            copy_depth_tenths: self.copy_depth.map(|it| (10.0 * it).ceil() as u64),
             prefix: self.prefix.clone().into(),
         })
     }

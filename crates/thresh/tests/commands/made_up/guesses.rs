@@ -348,3 +348,43 @@ fn a_haploid_that_is_mostly_old_transposons_gets_no_round_at_a_small_k() {
         std::fs::remove_dir_all(sandbox.path("reads")).unwrap();
     }
 }
+
+#[test]
+fn a_diploid_is_written_once_beside_a_contaminant_with_repeats_at_half_of_its_depth() {
+    for seed in 1..=2 {
+        let mut sample = Sample::new(seed);
+        let (genome, repeat) = (sample.random(120_000), sample.random(1300));
+        let (other, contaminant) =
+            (sample.mutated(&genome, 200), [(); 3].map(|()| sample.random(40_000)).join(&repeat));
+        for molecule in [&genome, &other, &contaminant] {
+            sample.read(molecule, 30);
+        }
+        assert_near(&sample.assemble_seed(seed, ""), "contig_bases", genome.len() + contaminant.len(), 0.05);
+    }
+}
+
+#[test]
+fn a_tetraploid_of_the_right_size_stays_apart_beside_a_contaminant_at_twice_its_depth() {
+    for seed in 1..=2 {
+        let mut sample = Sample::new(seed);
+        let (ancestor, contaminant) = (sample.random(70_000), sample.random(84_000));
+        for subgenome in [sample.mutated(&ancestor, 50), ancestor] {
+            for haplotype in [sample.mutated(&subgenome, 330), subgenome] {
+                sample.read(&haplotype, 15);
+            }
+        }
+        sample.read(&contaminant, 60);
+        assert_near(&sample.assemble_seed(seed, "--genome-size 140k"), "contig_bases", 224_000, 0.08);
+    }
+}
+
+#[test]
+fn a_size_that_is_too_small_does_not_double_the_depth_beside_a_deep_contaminant() {
+    let mut sample = Sample::new(1);
+    let (genome, contaminant) = (sample.random(300_000), sample.random(50_000));
+    sample.read(&genome, 25);
+    sample.read(&contaminant, 50);
+    let [right, small] = ["300k", "255k"]
+        .map(|size| sample.assemble(&format!("-k 71 --genome-size {size}"))["pairing"]["single_copy_depth"].clone());
+    assert_eq!(right, small);
+}

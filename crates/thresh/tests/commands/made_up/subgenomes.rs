@@ -218,3 +218,13 @@ fn two_subgenomes_stay_apart_if_their_own_alleles_are_few() {
 fn two_inbred_subgenomes_that_share_as_much_as_a_hybrid_are_expected_to_fail_to_stay_apart() {
     assert_two_stay_apart(2, false);
 }
+
+#[test]
+fn a_stated_depth_of_one_copy_gives_each_reading_and_leaves_no_doubt() {
+    let sample = sequence_either(&copies(&mut Sample::new(2), 2, &[10_000, 100, 660, 22, 180]), 50);
+    for (depth, copies) in [(23, 1.7..2.2), (55, 0.9..1.25)] {
+        let run = sample.assemble_like_reference(&format!("--copy-depth {depth}"));
+        assert!(copies.contains(&copies_written(&run)), "{depth}: {}", copies_written(&run));
+        assert!(!run["warning_codes"].to_string().contains("doubtful-ploidy"), "{}", run["warnings"]);
+    }
+}
