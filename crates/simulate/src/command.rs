@@ -140,6 +140,14 @@ struct Overrides {
     /// Places of 40 bases that no fragment spans, for each megabase
     #[arg(long, value_name = "N", help_heading = "Reads")]
     dropouts_per_mb: Option<f64>,
+
+    /// The share of the places at which fragments can end, as after tagmentation [default: 1]
+    #[arg(long, value_name = "SHARE", help_heading = "Reads")]
+    cut_sites: Option<f64>,
+
+    /// With --profile plant, the share of the fragments that are of the second haplotype, as of a second strain [default: 0.5]
+    #[arg(long, value_name = "SHARE", help_heading = "Reads")]
+    second_haplotype: Option<f64>,
     // It makes a hostile input, which once gave one owner of 1,000 nodes 2.9 times the mean. It is off because
     // sequencers give reads in no order. Turn it on to test the balance of the owners. See
     // journal/sparser-minimizers.md.
@@ -362,6 +370,8 @@ impl Overrides {
             adapter_dimers: self.adapter_dimers.unwrap_or(recipe.adapter_dimers),
             dephasing: self.dephasing.unwrap_or(recipe.dephasing),
             dropouts_per_mb: self.dropouts_per_mb.unwrap_or(recipe.dropouts_per_mb),
+            cut_sites: self.cut_sites,
+            second_haplotype: self.second_haplotype,
             mate_pairs: self.mate_pairs,
             sorted: self.sorted || recipe.sorted,
             ..recipe

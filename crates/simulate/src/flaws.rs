@@ -1,4 +1,4 @@
-//! Two flaws of real libraries that depend on the sequence, and that therefore do not average out as coverage grows.
+//! Three flaws of real libraries that depend on the sequence, and that therefore do not average out as coverage grows.
 //!
 //! **Dephasing.** After some motifs that end in GGC, part of a cluster falls one cycle behind (Nakamura et al., 2011). The
 //! rest of the read then has quality 2, and its wrong bases are those of the cycle before. So many reads of one strand
@@ -6,6 +6,9 @@
 //!
 //! **Dropouts.** PCR loses the fragments that hold a whole hairpin. Coverage then falls towards that place from both
 //! sides, reads overlap there only by less than the hairpin's length, and no pair spans it.
+//!
+//! **Cut sites.** A transposase cuts at few places, and leaves nine bases on both sides. So the fragments pile up between those
+//! places, and the two sides of a dip often overlap by only a little.
 
 use std::ops::Range;
 
@@ -21,6 +24,8 @@ const DEPHASED_READS: f64 = 0.5;
 /// The share of the calls after that which show the base before.
 const LAGGING_CALLS: f64 = 0.2;
 const DROPOUT_BASES: u64 = 40;
+/// The bases that a transposase leaves on both sides of a cut.
+const DUPLICATED_BASES: u64 = 9;
 /// A fragment that spans a dropout is drawn again at most this often, since it may be too long to lie between two.
 pub const MOST_DRAWS: usize = 100;
 
@@ -46,4 +51,12 @@ pub fn dephase(read: &mut Read, share: f64, rng: &mut Rng) {
 pub fn spans_dropout(fragment: Range<u64>, dropouts_per_mb: f64) -> bool {
     let first_dropout = || (fragment.start + 1).next_multiple_of((1e6 / dropouts_per_mb) as u64);
     dropouts_per_mb > 0.0 && first_dropout().saturating_add(DROPOUT_BASES) <= fragment.end
+}
+
+/// Moves each end of a fragment back to the nearest of the places that can be cut, which are this `share` of all.
+pub fn between_cut_sites(fragment: Range<u64>, share: Option<f64>) -> Range<u64> {
+    let Some(share) = share.filter(|_| fragment.end - fragment.start > DUPLICATED_BASES) else { return fragment };
+    let is_site = |at: &u64| (xxh3_64(&at.to_le_bytes()) as f64) < share * u64::MAX as f64;
+    let site_before = |at: u64| (0..=at).rfind(is_site).unwrap_or(0);
+    site_before(fragment.start)..site_before(fragment.end - DUPLICATED_BASES) + DUPLICATED_BASES
 }

@@ -91,6 +91,12 @@ pub struct Recipe {
     /// Places in each megabase that no fragment spans, as at hairpins that PCR cannot copy.
     #[serde(default)]
     pub dropouts_per_mb: f64,
+    /// The share of the places at which fragments can end, unless all can.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cut_sites: Option<f64>,
+    /// The share of a plant's fragments that are of the second haplotype, unless half are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub second_haplotype: Option<f64>,
     /// If present, the reads are Nextera mate pairs of fragments of about this length.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mate_pairs: Option<u64>,
@@ -199,6 +205,8 @@ impl Recipe {
             adapter_dimers: 0.005,
             dephasing: 0.0,
             dropouts_per_mb: 0.0,
+            cut_sites: None,
+            second_haplotype: None,
             mate_pairs: None,
             sorted: false,
             plant: None,
@@ -229,6 +237,8 @@ impl Recipe {
             ("--adapter-dimers", self.adapter_dimers, 0.0..=1.0),
             ("--dephasing", self.dephasing, 0.0..=1.0),
             ("--dropouts-per-mb", self.dropouts_per_mb, 0.0..=1000.0),
+            ("--cut-sites", self.cut_sites.unwrap_or(1.0), 0.005..=1.0),
+            ("--second-haplotype", self.second_haplotype.unwrap_or(0.5), 0.0..=1.0),
         ];
         ranges.extend(
             self.mate_pairs.map(|size| ("--mate-pairs", size as f64, 4.0 * self.insert_size as f64..=20_000.0)),

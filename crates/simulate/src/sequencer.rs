@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 
-use crate::flaws::{MOST_DRAWS, dephase, spans_dropout};
+use crate::flaws::{MOST_DRAWS, between_cut_sites, dephase, spans_dropout};
 use crate::hic::{self, Contacts};
 use crate::plant::gc_efficiency;
 use crate::plant::qualities::miscall_by_quality;
@@ -84,7 +84,8 @@ impl Simulation {
                 None => {
                     let len = self.insert_len(&mut rng);
                     let (chromosome, start) = self.place(pair, len, &mut rng);
-                    (self.genome.alleles_into(chromosome, start..start + len, Alleles::Both, &mut buffer), rng.index(2))
+                    let fragment = between_cut_sites(start..start + len, self.recipe.cut_sites);
+                    (self.genome.alleles_into(chromosome, fragment, Alleles::Both, &mut buffer), rng.index(2))
                 }
             };
             let piece = self.piece_with_junction(insert, &mut rng);
@@ -121,8 +122,12 @@ impl Simulation {
                 Some((organelle, start)) => (self.genome.karyotype.count() + organelle, start),
                 None => self.place(pair, len, &mut rng),
             };
-            let insert =
-                self.genome.alleles_into(sequence, start..start + len, Alleles::Haplotype(rng.below(2)), buffer);
+            let haplotype = match self.recipe.second_haplotype {
+                Some(share) => rng.bernoulli(share).into(),
+                None => rng.below(2),
+            };
+            let fragment = between_cut_sites(start..start + len, self.recipe.cut_sites);
+            let insert = self.genome.alleles_into(sequence, fragment, Alleles::Haplotype(haplotype), buffer);
             if rng.bernoulli(gc_efficiency(insert, plant.gc_bias)) {
                 return (buffer, rng.index(2));
             }

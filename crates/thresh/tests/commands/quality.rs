@@ -75,6 +75,19 @@ fn bacterium_with_dropouts() {
 }
 
 #[test]
+fn bacterium_after_tagmentation() {
+    let floor = Quality { genome_fraction: 98.3, exact_aung: 7350.0, cuts_per_mb: 3.1, duplication: 1.01 };
+    assert_at_least("--profile haploid --coverage 25 --insert-size 250 --cut-sites 0.02", floor);
+}
+
+#[test]
+fn haploid_with_a_second_strain() {
+    let floor = Quality { genome_fraction: 99.7, exact_aung: 254_000.0, cuts_per_mb: 0.5, duplication: 1.01 };
+    let genome = "--profile plant --ploidy 1 --transposons 0.02 --organelles 0";
+    assert_at_least(&format!("{genome} --coverage 48 --insert-size 250 --second-haplotype 0.17"), floor);
+}
+
+#[test]
 fn inbred_plant() {
     let floor = Quality { genome_fraction: 97.8, exact_aung: 28_000.0, cuts_per_mb: 1.8, duplication: 1.03 };
     assert_at_least("--profile plant --heterozygosity 0", floor);
