@@ -1,5 +1,7 @@
 # Winning back ordinary samples: tandem arrays and contaminants
 
+The rule for contaminants has been replaced by [a model that admits a second genome](two-genomes.md).
+
 Awkward samples had an NG50 6% to 18% below that of `4d8eec97`. Two fixes had cost that, and each is replaced by better evidence. All reads are simulated, unless they are called real.
 
 | Two sets of 48 awkward samples | NGA50, geometric mean | Misjoins | With 5 kb on both sides | Over 1.6 times their size |

@@ -1,5 +1,7 @@
 # Guessing the depth of one copy, and checking it by the graph
 
+The check has been replaced by [a model that admits a second genome](two-genomes.md).
+
 ## The problem
 
 At `4f0f696` one depth was read off the sampled spectrum before anything was assembled, and never corrected. Each sample that it got

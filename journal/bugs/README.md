@@ -379,7 +379,7 @@ not in this repository, since the tests have taken their place.
 - [The errors of deep Nanopore reads passed for an assembly](matrix-takes-the-errors-of-deep-nanopore-reads-for-an-assembly.md)
 - [`matrix` trusted a damaged threshold](matrix-trusts-a-damaged-threshold-in-run-json.md)
 - [A space in a name made a matrix unreadable for kmersGWAS](matrix-with-a-space-in-a-name-is-unreadable-for-kmersgwas.md)
-- [The median insert of a genome in very few contigs is off (open in part)](median-insert-of-one-long-contig-is-off.md)
+- [The median insert of a genome in very few contigs is off](median-insert-of-one-long-contig-is-off.md)
 - [At the least memory, a fault took nodes over `--memory`](memory-exceeded-after-a-fault.md)
 - [`--memory` was exceeded with large batches, and with very many small ones](memory-exceeded-with-large-batches.md)
 - [`--memory` was not kept while reading](memory-limit-is-not-kept-while-reading.md)
@@ -708,7 +708,7 @@ not in this repository, since the tests have taken their place.
 - [A test lost the node that it held](test-loses-the-node-that-it-holds.md)
 - [Three tests of a missed end failed on an overloaded machine](tests-of-a-missed-end-fail-under-load.md)
 - [A thin link is blamed for half of what it costs, so its test fails on a crowded machine](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
-- [A tetraploid of the right size is merged beside a contaminant (open)](tetraploid-of-the-right-size-is-merged-beside-a-contaminant.md)
+- [A tetraploid of the right size is merged beside a contaminant](tetraploid-of-the-right-size-is-merged-beside-a-contaminant.md)
 - [Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
 - [A thinly read hexaploid beside a contaminant got far shorter contigs than from `4d8eec97`](thin-hexaploid-beside-a-contaminant-gets-short-contigs.md)

@@ -25,4 +25,6 @@ Its cost is that subgenomes 0.5% apart beside a large unrelated chromosome are m
 
 **What that leaves.** It helps only if the contaminant has hardly any repeats. In 1.5 Mb of three real genomes of *Klebsiella*, 9% to 24% of the ends have a partner, and in thinly read duplicated genomes 6% to 58%.
 Counting only long partners, with a line at a tenth of the ends, mends all three diploids beside *Klebsiella*. But it merges 14 of 30 much duplicated genomes for 12, with 117 more false joins. The rule as it is merges 22 of 60, as before.
-So such a diploid is still written twice, which loses nothing, and it warns. [The script](../../tests/known/genomes/diploid-beside-a-contaminant-is-written-twice.py) is expected to fail.
+
+**A third fix.** Partners are gone. [The check now follows the links](../two-genomes.md), and a contaminant is what is not connected to the genome, whatever repeats it has.
+`a_diploid_is_written_once_beside_a_contaminant_with_repeats_at_half_of_its_depth` fails without that. A thinly read contaminant still has too few long unitigs.

@@ -24,4 +24,7 @@ The last two write very heterozygous diploids twice if their size is too great.
 **Cost.** None was seen.
 
 **Still open.** Most of the 14 have a contaminant with a quarter of the reads or more. One at twice the depth of a simple genome looks like the homozygous part of a very heterozygous diploid, and the size is then all that decides.
-The others are thin, or are growing bacteria. [The script](../../tests/known/genomes/size-that-is-too-small-gives-a-wrong-depth.py) is expected to fail.
+The others are thin, or are growing bacteria.
+
+**A further fix.** With [a model that admits a second genome](../two-genomes.md), an unconnected contaminant no longer passes for what haplotypes share. A size that is a fifth too small gives 17 wrong depths in 384 hard samples, for 62.
+`a_size_that_is_too_small_does_not_double_the_depth_beside_a_deep_contaminant` fails without it.
