@@ -235,6 +235,24 @@ pub(crate) fn platform_in(folder: &std::path::Path) -> Platform {
     Platform::new(Arc::new(NoNetwork), disk_in(folder), Arc::new(thresh_exchange::Threads))
 }
 
+/// Whether the calling test runs in a network namespace of its own. If not, this runs the test of that name in one, after a shell
+/// command that sets it up, provided that this user may make one.
+#[cfg(test)]
+pub(crate) fn is_in_own_network(test: &str, setup: &str) -> bool {
+    const INSIDE: &str = "THRESH_IN_NAMESPACE";
+    if std::env::var_os(INSIDE).is_some() {
+        return true;
+    }
+    let script = format!("{setup} && echo ready && exec \"$0\" {test}");
+    let mut unshare = std::process::Command::new("unshare");
+    unshare.args(["--net", "sh", "-c", &script]).arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
+    match unshare.output().ok().filter(|it| String::from_utf8_lossy(&it.stdout).contains("ready")) {
+        Some(output) => assert!(output.status.success(), "{output:?}"),
+        None => crate::skipping::skip_for_want_of("root, unshare, ip and nft"),
+    }
+    false
+}
+
 /// A file in a node's folder. NFS renames one that is deleted while it is open, and a cleaner may only move it, so its count
 /// of links does not always tell.
 struct NamedFile<F> {
@@ -357,25 +375,16 @@ mod tests {
         assert_eq!(addresses.map(|address| endpoint.may_be_local(address)), [true, true, false]);
     }
 
-    /// It runs itself again in a network namespace, if this user may make one.
     #[test]
     fn a_machine_that_may_bind_any_address_still_knows_its_own() {
-        const INSIDE: &str = "THRESH_IN_NAMESPACE";
         const SETUP: &str = "ip link set lo up && ip link add type veth && ip link set veth0 up && ip link set veth1 up \
             && ip addr add 10.0.0.1/24 dev veth0 && ip addr add 10.0.0.2/24 dev veth0 \
             && ip addr add fd00::1/64 dev veth0 nodad && echo 1 | tee /proc/sys/net/ipv[46]/ip_nonlocal_bind";
-        if std::env::var_os(INSIDE).is_some() {
+        if is_in_own_network("a_machine_that_may_bind", SETUP) {
             let endpoint = endpoint();
             let hosts = ["10.0.0.1", "10.0.0.2", "[fd00::1]", "10.0.0.3", "[fd00::3]"];
             let found = hosts.map(|host| endpoint.may_be_local(&format!("{host}:7000")));
-            return assert_eq!(found, [true, true, true, false, false]);
-        }
-        let script = format!("{SETUP} && echo ready && exec \"$0\" a_machine_that_may_bind");
-        let mut unshare = std::process::Command::new("unshare");
-        unshare.args(["--net", "sh", "-c", &script]).arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
-        match unshare.output().ok().filter(|it| String::from_utf8_lossy(&it.stdout).contains("ready")) {
-            Some(output) => assert!(output.status.success(), "{output:?}"),
-            None => crate::skipping::skip_for_want_of("root, unshare and ip"),
+            assert_eq!(found, [true, true, true, false, false]);
         }
     }
 }

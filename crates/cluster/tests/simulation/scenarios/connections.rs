@@ -82,18 +82,34 @@ pub fn a_stalled_connection_to_a_partner_keeps_a_client_waiting_for_under_three_
 }
 
 /// The links of so many hosts may be silent for over six seconds, and their heartbeats alone count only after half of that.
-pub fn a_large_team_waits_out_a_pause_and_goes_on_within_three_seconds_of_a_loss() -> Script {
+fn large_team() -> Script {
     let mut workload = Workload::streamed(&Vec::from_iter(0..120));
     workload.spec.routing = Routing::Direct;
     let mut job = Script::of(workload).with_fixed_latency(Duration::from_millis(5));
     job.start_all();
     job.await_whole_team();
-    let (epoch, others) = (job.status().epoch, job.others(&[job.status().leader]));
-    let victim = pick(&others);
+    job
+}
+
+/// Gives the time until all others are at work again.
+fn lose(job: &mut Script, victim: Port) -> Duration {
+    let (epoch, others) = (job.status().epoch, job.others(&[victim]));
     job.cut_power([victim]);
-    let took = job.wait_until("a new team is at work", |job| {
-        others.iter().all(|&node| node == victim || job.epoch_at_work(node) > Some(epoch))
-    });
+    job.wait_until("a new team is at work", |job| others.iter().all(|&node| job.epoch_at_work(node) > Some(epoch)))
+}
+
+pub fn a_large_team_goes_on_within_four_seconds_of_losing_its_leader() -> Script {
+    let mut job = large_team();
+    let leader = job.status().leader;
+    let took = lose(&mut job, leader);
+    assert!(took < seconds(4) && job.members() == job.others(&[leader]), "it took {took:?}: {:?}", job.status().faults);
+    job.abandon()
+}
+
+pub fn a_large_team_waits_out_a_pause_and_goes_on_within_three_seconds_of_a_loss() -> Script {
+    let mut job = large_team();
+    let victim = pick(&job.others(&[job.status().leader]));
+    let took = lose(&mut job, victim);
     assert!(took < seconds(3), "it took {took:?}");
     job.await_whole_team();
     let paused = pick(&job.members());

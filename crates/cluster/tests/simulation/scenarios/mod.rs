@@ -41,6 +41,7 @@ scenarios! {
     churn::hosts_that_fall_silent_together_cost_one_epoch: 12,
     connections::connections_that_stall_for_ten_seconds_cost_under_three: 12,
     connections::connections_that_keep_stalling_and_breaking_change_no_byte: 12,
+    connections::a_large_team_goes_on_within_four_seconds_of_losing_its_leader: 2,
     connections::a_large_team_waits_out_a_pause_and_goes_on_within_three_seconds_of_a_loss: 2,
     connections::a_stalled_connection_to_a_partner_keeps_a_client_waiting_for_under_three_seconds: 4,
     copies::leaving_hosts_hand_over_to_a_host_that_stands_by: 8,
