@@ -41,5 +41,6 @@ a receiver that is merely slow does not cause. One task reads that for all links
 
 ## Limits
 
+- With 1,000 hosts of 4 GB a link is sure of only 80 kB, and the kernel may hold three times that. A stall in one of the largest steps may then have to be waited out (by reading).
 - A new connection has the kernel's own send buffer, and not its share of the bounded ones.
 - If no new connection can be made between two hosts either, their link is broken as before, and one of them is left out.

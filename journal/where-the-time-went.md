@@ -18,6 +18,11 @@ and a user whose job was slow could not tell which host to complain of.
 | A job that waits for days | After 128 steps from one place, only every second is recorded, then every fourth. Records are running totals, so no time is lost | Thinning by the step's number would make the assembly coarse after a long wait for a stream |
 | The rows of each step and node | `steps.tsv`, only on request and only in rank 0's OUT | In `run.json` they would be 6 MB on 240 hosts, and under `--parts` that file is sent to every host |
 
+## What it costs
+
+Reading `/proc/stat` takes at most 0.25% of a node's time, by its rule. Summing up 255 steps takes rank 0 12 ms of processor time for 240 nodes and 53 ms for 1,000, and `steps.tsv` another 32 and 123 (single runs on made-up figures).
+`run.json` grows by 90 kB, whatever the number of nodes. Whole jobs were not timed with and without it, since their spread is greater than all this.
+
 ## Limits
 
 - The figures are gathered before the results are put in place, so the last few steps are missing.
