@@ -12,7 +12,7 @@
 //!
 //! Every function that takes a [`Team`](thresh_exchange::Team) is collective. All that grows with the input is in the node's pool and
 //! can spill, with two exceptions. Every node has three bits for each read. And the first node lays out the reduced graph, which takes
-//! [about 140 bytes](thresh_rules::hifi::graph::Graph::bytes) for each read that no other contains: 5% of the genome's size.
+//! [about 150 bytes](thresh_rules::hifi::graph::Graph::bytes) for each read that no other contains: 7% of the bases of each haplotype.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

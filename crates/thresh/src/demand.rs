@@ -41,6 +41,14 @@ const TRAFFIC_FOR_UNITIGS: Rates = Rates(1.06, 3.0);
 /// These are of AMD EPYC processors with two threads on each core.
 const CPU: Rates = Rates(19.0, 270.0);
 const CPU_FOR_UNITIGS: Rates = Rates(17.0, 60.0);
+/// The same for HiFi reads alone, which `journal/hifi.md` has measured. Their traffic is that of a genome of young repeats.
+const MEMORY_FOR_HIFI: f64 = 0.4;
+const DISK_FOR_HIFI: f64 = 0.15;
+const TRAFFIC_FOR_HIFI: f64 = 2.3;
+const CPU_FOR_HIFI: f64 = 32.0;
+const PASSES_FOR_HIFI: f64 = 2.0;
+/// What one node needs for their graph, for each base of a haplotype.
+const GRAPH_OF_HIFI: f64 = 0.085;
 /// What is spilled, as a share of the liked pool, for each time that this is larger than the real one. That share has a limit.
 const SPILLED_PER_SHORTFALL: f64 = 0.11;
 const MOST_SPILLED: f64 = 3.0;
@@ -61,6 +69,9 @@ pub struct Genome {
     pub heterozygosity: f64,
     /// Whether the coverage is only a guess.
     pub is_assumed: bool,
+    /// Whether the reads are long ones that are assembled alone.
+    #[serde(skip)]
+    pub has_hifi_alone: bool,
     /// What the rounds before the last send, for each byte that the rest of the job does.
     #[serde(skip)]
     earlier_traffic: f64,
@@ -71,6 +82,10 @@ impl Genome {
     pub fn of(paths: &[PathBuf], sizes: &[InputSize], options: &Options, are_pairs: bool) -> Result<Self> {
         let bases = sizes.iter().map(InputSize::bases).sum::<u64>().max(1) as f64;
         let share = (MOST_PROFILED_BASES / bases).min(1.0);
+        let mut first = thresh_reads::Summary::default();
+        sizes.iter().for_each(|size| first.merge(&size.sample().summary()));
+        let has_hifi_alone =
+            thresh_rules::hifi::applies(options, are_pairs.into(), first.bases, first.long_stretches());
         let sample = LocalSample::new((share * bases) as u64);
         if share >= LEAST_PROFILED_SHARE {
             let threads = rayon::current_num_threads().div_ceil(paths.len());
@@ -83,39 +98,69 @@ impl Genome {
                 coverage: bases / size,
                 heterozygosity,
                 is_assumed: false,
+                has_hifi_alone,
                 earlier_traffic: earlier_traffic(&ks),
             });
         }
         let assumed = USUAL_COVERAGE.min(LEAST_PROFILED_COVERAGE / share);
         let coverage = options.genome_size.map_or(assumed, |size| bases / size as f64);
-        Ok(Self { is_assumed: options.genome_size.is_none(), ..Self::with_coverage(coverage, options, are_pairs) })
+        Ok(Self {
+            is_assumed: options.genome_size.is_none(),
+            has_hifi_alone,
+            ..Self::with_coverage(coverage, options, are_pairs)
+        })
     }
 
     /// A genome of repeats, of which only the coverage is known.
     pub fn with_coverage(coverage: f64, options: &Options, are_pairs: bool) -> Self {
         let has_usual_ks = options.ks.is_empty() && !are_pairs && !options.unitigs;
         let earlier_traffic = earlier_traffic(if has_usual_ks { &USUAL_KS_OF_SINGLE_READS } else { &options.ks });
-        Self { coverage, heterozygosity: USUAL_HETEROZYGOSITY, is_assumed: false, earlier_traffic }
+        Self {
+            coverage,
+            heterozygosity: USUAL_HETEROZYGOSITY,
+            is_assumed: false,
+            has_hifi_alone: false,
+            earlier_traffic,
+        }
     }
 
     /// The most that the nodes hold at one time, for each base of the reads.
     pub fn memory_per_base(self, options: &Options) -> f64 {
+        if self.has_hifi_alone {
+            return MEMORY_FOR_HIFI;
+        }
         self.per_base(if options.unitigs { MEMORY_FOR_UNITIGS } else { MEMORY })
     }
 
     /// The most that the nodes have on disk besides their batches if they have enough memory, for each base of the reads.
     pub fn disk_per_base(self, options: &Options) -> f64 {
+        if self.has_hifi_alone {
+            return DISK_FOR_HIFI;
+        }
         self.per_base(if options.unitigs { DISK_FOR_UNITIGS } else { DISK })
     }
 
     /// What the nodes send to the owners of k-mers and unitigs, themselves included, for each base of the reads.
     pub fn traffic_per_base(self, options: &Options) -> f64 {
+        if self.has_hifi_alone {
+            return TRAFFIC_FOR_HIFI;
+        }
         (1.0 + self.earlier_traffic) * self.per_base(if options.unitigs { TRAFFIC_FOR_UNITIGS } else { TRAFFIC })
     }
 
     /// The processor time of all nodes, for each base of the reads.
     pub fn cpu_seconds_per_base(self, options: &Options) -> f64 {
+        if self.has_hifi_alone {
+            return CPU_FOR_HIFI / 1e9;
+        }
         self.work_of_rounds() * self.per_base(if options.unitigs { CPU_FOR_UNITIGS } else { CPU }) / 1e9
+    }
+
+    /// What one node must hold of the graph of so many bases of reads, since it cannot be spilled.
+    pub fn unspillable_bytes(self, bases: u64) -> u64 {
+        let haplotypes = if self.heterozygosity > 0.0002 { 2.0 } else { 1.0 };
+        (f64::from(self.has_hifi_alone) * GRAPH_OF_HIFI * haplotypes * bases as f64
+            / self.coverage.max(LEAST_PROFILED_COVERAGE)) as u64
     }
 
     /// All that is ever spilled by so many `nodes`, whose `pools` have so many bytes in all, and should have had the `liked` ones.
@@ -130,6 +175,7 @@ impl Genome {
     pub fn further_bytes_moved(self, bases: u64, saved: u64, spilled: u64, options: &Options) -> u64 {
         let passes = match options.unitigs {
             true => 1.0,
+            false if self.has_hifi_alone => PASSES_FOR_HIFI,
             false => PASSES + if self.coverage < LEAST_PILED_COVERAGE { 0.0 } else { PASSES_FOR_PILES },
         };
         let results = bases as f64 * self.per_base(RESULTS);

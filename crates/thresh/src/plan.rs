@@ -173,7 +173,7 @@ impl Plan {
             usize::from(args.threads.get()),
             args.memory.unwrap_or_else(|| machine::memory(machine::SHORT_PATIENCE, Bound::Lower)),
         );
-        let share_sent = 1.0 - share_spared(sizes, &options);
+        let share_sent = if genome.has_hifi_alone { 1.0 } else { 1.0 - share_spared(sizes, &options) };
         let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
         let (inputs, batch_bytes) = (sizes.len(), args.batch_size);
         let batches = sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / batch_bytes;
@@ -203,7 +203,8 @@ impl Plan {
         let workload = |nodes| workload_with(nodes, threads);
         // A node checks its memory before it has read anything, and takes half of the text to be bases.
         let likely_bases = bases.max(sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / 2);
-        let least = |nodes| Workload { bases: likely_bases, ..workload(nodes) }.minimum();
+        let least =
+            |nodes| Workload { bases: likely_bases, ..workload(nodes) }.minimum() + genome.unspillable_bytes(bases);
         let liked = |nodes| workload(nodes).liked().max(least(nodes));
         let fewest = |need: &dyn Fn(usize) -> u64| (1..=MOST_NODES).find(|&nodes| need(nodes) <= memory);
         let fewest_nodes = fewest(&least).with_context(|| {

@@ -1,11 +1,15 @@
 //! Cleans the string graph of tips, bubbles and short overlaps, and opens its loops of one copy.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
 
 use super::Vertex;
 use super::graph::Graph;
 use super::overlaps::Arc;
 
+/// No step is repeated more often, though somewhere in a large graph each pass makes way for another.
+const MOST_PASSES: usize = 3;
 /// A dead end of so many reads is a tip.
 const TIP_READS: usize = 4;
 /// A bubble has at most so many reads while short overlaps are still in the graph, and afterwards.
@@ -53,8 +57,10 @@ impl Graph {
             });
             self.tidy(small);
         }
-        while self.remove_bridges() {
-            self.tidy(small);
+        for _ in 0..MOST_PASSES {
+            if self.remove_bridges() {
+                self.tidy(small);
+            }
         }
         self.open_loops();
         self.tidy(large);
@@ -70,7 +76,11 @@ impl Graph {
     }
 
     fn tidy(&mut self, bubble_reads: usize) {
-        while self.remove_tips() | self.pop_bubbles(bubble_reads) {}
+        for _ in 0..MOST_PASSES {
+            if !(self.remove_tips() | self.pop_bubbles(bubble_reads)) {
+                break;
+            }
+        }
     }
 
     /// Removes the tips that have a rival, the lightest first. Says whether there were any.
@@ -129,7 +139,7 @@ impl Graph {
     fn pop_bubbles(&mut self, most_reads: usize) -> bool {
         let mut has_changed = false;
         for source in self.vertices() {
-            if self.arcs(source).len() < 2 {
+            if self.arcs(source).len() < 2 || !self.may_meet(source, most_reads) {
                 continue;
             }
             let Some((sink, mut ways)) = self.bubble(source, most_reads) else { continue };
@@ -146,10 +156,23 @@ impl Graph {
         has_changed
     }
 
+    /// Whether a fork may begin a bubble, as far as the paths from it show. Unless one of those ends or forks, two must meet.
+    fn may_meet(&self, source: Vertex, most_reads: usize) -> bool {
+        let mut joints = Vec::new();
+        for arc in self.arcs(source) {
+            let last = (self.entries(arc.to) == 1).then(|| self.walk(arc.to).take(most_reads).last()).flatten();
+            match last.map_or(std::slice::from_ref(arc), |last| self.arcs(last)) {
+                [arc] if !joints.contains(&arc.to) => joints.push(arc.to),
+                _ => return true,
+            }
+        }
+        false
+    }
+
     /// Where all walks from a fork meet again, but for those that end, and the best way to each vertex before that.
-    fn bubble(&self, source: Vertex, most_reads: usize) -> Option<(Vertex, BTreeMap<Vertex, Way>)> {
+    fn bubble(&self, source: Vertex, most_reads: usize) -> Option<(Vertex, HashMap<Vertex, Way>)> {
         let mut ways =
-            BTreeMap::from([(source, Way { missing: 0, support: u32::MAX, weight: 0, span: 0, from: source })]);
+            HashMap::from_iter([(source, Way { missing: 0, support: u32::MAX, weight: 0, span: 0, from: source })]);
         let (mut ready, mut waiting, mut heaviest_end) = (VecDeque::from([source]), 0, 0);
         loop {
             let from = ready.pop_front().filter(|_| ways.len() <= most_reads)?;

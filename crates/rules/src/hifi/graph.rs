@@ -1,6 +1,6 @@
 //! The string graph of the reads that no other contains, once its transitive arcs are gone.
 //!
-//! Within the graph, reads are numbered by their positions among its own. Nothing is ever deleted, so that what cleaning has
+//! Within the graph, reads are numbered by their positions along its paths. Nothing is ever deleted, so that what cleaning has
 //! removed can be brought back and be laid out in its turn.
 
 use super::overlaps::Arc;
@@ -32,33 +32,66 @@ pub struct Graph {
 impl Graph {
     /// The memory that laying out takes at most, for so many reads and arcs.
     pub fn bytes(nodes: u64, arcs: u64) -> u64 {
-        80 * nodes + 28 * arcs
+        80 * nodes + 32 * arcs
     }
 
     /// Takes the reads and their [irreducible](super::overlaps::irreducible) arcs, in any order. An arc stays if its mirror image has.
-    pub fn new(mut nodes: Vec<Node>, mut given: Vec<(Vertex, Arc)>) -> Self {
-        nodes.sort_unstable();
-        // Ids are spread evenly, so this finds a read among a few.
-        let mut starts = vec![0; nodes.last().map_or(0, |last| last.id as usize / 64) + 2];
-        nodes.iter().for_each(|node| starts[node.id as usize / 64 + 1] += 1);
-        (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
-        let renumbered = |vertex: Vertex| {
-            let start: usize = starts[vertex.read() as usize / 64];
-            let index = start + nodes[start..].iter().position(|it| it.id == vertex.read()).expect("it is a node");
-            Vertex::new(index as u32, vertex.is_reversed())
-        };
-        given.sort_unstable_by_key(|&(from, arc)| (from, std::cmp::Reverse(arc.overlap), arc.to));
-        let mut lists = vec![(0, 0, 0); 2 * nodes.len()];
-        for (at, (from, _)) in (0..given.len() as u32).zip(&given).rev() {
-            let list: &mut (u32, u8, u8) = &mut lists[renumbered(*from).index()];
-            *list = (at, list.1 + 1, list.1 + 1);
-        }
-        let arcs = given.iter().map(|&(_, arc)| Arc { to: renumbered(arc.to), ..arc }).collect();
-        let mut graph = Self { is_alive: vec![true; nodes.len()], nodes, arcs, lists };
-        let is_mirrored = |graph: &Self, from: Vertex, arc: &Arc| graph.arc(arc.to.flipped(), from.flipped()).is_some();
-        graph.unlink_all(|graph, from, arc| !is_mirrored(graph, from, arc));
+    pub fn new(nodes: Vec<Node>, arcs: Vec<(Vertex, Arc)>) -> Self {
+        let mut graph = Self::by_ids(nodes, arcs).along_paths();
+        graph.unlink_all(|graph, from, arc| graph.arc(arc.to.flipped(), from.flipped()).is_none());
         graph.lists.iter_mut().for_each(|list| list.1 = list.2);
         graph
+    }
+
+    /// Numbers the reads in the order of their ids.
+    fn by_ids(mut nodes: Vec<Node>, mut given: Vec<(Vertex, Arc)>) -> Self {
+        nodes.sort_unstable_by_key(|node| node.id);
+        given.sort_unstable_by_key(|&(from, arc)| {
+            (u128::from(from.0) << 32 | u128::from(!arc.overlap)) << 32 | u128::from(arc.to.0)
+        });
+        // For each 32 ids, which are nodes, and how many nodes come before them.
+        let mut ranks = vec![(0_u32, 0_u32); nodes.last().map_or(0, |last| last.id as usize / 32 + 1)];
+        for (number, node) in (0..nodes.len() as u32).zip(&nodes).rev() {
+            let rank = &mut ranks[node.id as usize / 32];
+            *rank = (rank.0 | 1 << (node.id % 32), number);
+        }
+        let numbered = |vertex: Vertex| {
+            let (bits, before) = ranks[vertex.read() as usize / 32];
+            Vertex::new(before + (bits & ((1 << (vertex.read() % 32)) - 1)).count_ones(), vertex.is_reversed())
+        };
+        let mut lists = vec![(0, 0, 0); 2 * nodes.len()];
+        for (at, (from, _)) in (0..given.len() as u32).zip(&given).rev() {
+            let list: &mut (u32, u8, u8) = &mut lists[numbered(*from).index()];
+            *list = (at, list.1 + 1, list.1 + 1);
+        }
+        let arcs = given.into_iter().map(|(_, arc)| Arc { to: numbered(arc.to), ..arc }).collect();
+        Self { is_alive: vec![true; nodes.len()], nodes, arcs, lists }
+    }
+
+    /// Numbers them along their longest overlaps instead. Neighbours are then together in memory, which makes cleaning several times as fast.
+    fn along_paths(self) -> Self {
+        const UNNUMBERED: u32 = u32::MAX;
+        let (mut numbers, mut order) = (vec![UNNUMBERED; self.nodes.len()], Vec::with_capacity(self.nodes.len()));
+        for start in self.vertices() {
+            let mut next = Some(start);
+            while let Some(vertex) = next {
+                if numbers[vertex.read() as usize] == UNNUMBERED {
+                    numbers[vertex.read() as usize] = order.len() as u32;
+                    order.push(vertex.read());
+                }
+                next =
+                    self.arcs(vertex).first().map(|arc| arc.to).filter(|to| numbers[to.read() as usize] == UNNUMBERED);
+            }
+        }
+        let (mut arcs, mut lists) = (Vec::with_capacity(self.arcs.len()), Vec::with_capacity(self.lists.len()));
+        for from in order.iter().flat_map(|&read| [false, true].map(|reverse| Vertex::new(read, reverse))) {
+            let own = self.arcs(from);
+            lists.push((arcs.len() as u32, own.len() as u8, own.len() as u8));
+            arcs.extend_from_slice(own);
+        }
+        arcs.iter_mut().for_each(|arc| arc.to = Vertex::new(numbers[arc.to.read() as usize], arc.to.is_reversed()));
+        let nodes = order.into_iter().map(|read| self.nodes[read as usize]).collect();
+        Self { nodes, is_alive: self.is_alive, arcs, lists }
     }
 
     pub(super) fn node(&self, vertex: Vertex) -> Node {

@@ -30,6 +30,10 @@ fn an_inbred_hexaploid_becomes_its_chromosomes_and_is_reported() {
         (&run["warnings"], &run["rounds"], &run["libraries"][0]["kind"]),
         (&json!([]), &json!([]), &json!("long"))
     );
+    let plan = sandbox.command("plan --json --nodes 2 --memory 4G long.fq").output().unwrap().stdout;
+    let planned = serde_json::from_slice::<serde_json::Value>(&plan).unwrap()["sent_bytes"].as_f64().unwrap();
+    let sent: f64 = run["sent_bytes"].as_object().unwrap().values().map(|it| it.as_f64().unwrap()).sum();
+    assert!((0.6..1.5).contains(&(sent / 2.0 / planned)), "{sent} were sent by both, and {planned} planned for each");
     assert!(sandbox.read("out/report.html").contains("Spectrum of the seeds"));
 }
 
