@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::compare::{GIVE_UP, Match};
 use super::seeds::AMPLE_DEPTH;
-use super::{Depth, Read, Round, Token, deep, span};
+use super::{Depth, Read, Round, Thinning, Token, deep, span};
 
 /// The reads that make an allele real.
 const REAL: u32 = 3;
@@ -201,7 +201,7 @@ impl Read {
         };
         let weight = self.weight.saturating_mul(
             molecule_depth
-                .filter(|_| !round.thins_by_counts && depth.0 < 2 * AMPLE_DEPTH)
+                .filter(|_| round.thinning == Thinning::BySpanning && depth.0 < 2 * AMPLE_DEPTH)
                 .map_or(1, |count| deep::thinned(self.id, count, 2 * depth.0)),
         );
         let edits = friends.edits();

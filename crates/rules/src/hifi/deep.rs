@@ -8,7 +8,7 @@ use thresh_dna::mix;
 
 use super::overlaps::support;
 use super::seeds::{AMPLE_DEPTH, Counted};
-use super::{Depth, Match, ReadId, Round};
+use super::{Depth, Match, ReadId, Round, Thinning};
 
 /// So many of its hot seeds are tried.
 const HOT_SEEDS: usize = 4;
@@ -43,13 +43,16 @@ pub(super) fn molecule_depth(len: usize, matches: &[Match], depth: Depth) -> Opt
 }
 
 /// The weight of a read by the median count of its seeds. In a sample that is deeper than needed, all are thinned so. In any other, a
-/// round that `thins_by_counts` thins those that have no seed of under two or three copies.
+/// round that thins by counts takes those that have no seed of under two or three copies.
 pub(super) fn thinned_by_counts(read: ReadId, counted: &[Counted], round: Round, depth: Depth) -> u32 {
     let is_too_deep = depth.0 >= 2 * AMPLE_DEPTH;
     let is_solid = |&count: &u32| Depth(depth.used()).is_solid(count);
     let mut counts = Vec::from_iter(counted.iter().map(|it| it.count).filter(is_solid));
     let least = counts.iter().copied().min().unwrap_or(0);
-    if least == 0 || !is_too_deep && (!round.thins_by_counts || 2 * least < 5 * depth.0) {
+    if least == 0
+        || round.thinning == Thinning::Never
+        || !is_too_deep && (round.thinning != Thinning::ByCounts || 2 * least < 5 * depth.0)
+    {
         return 1;
     }
     let middle = counts.len() / 2;

@@ -43,9 +43,9 @@ pub use self::tokens::{Cut, Cutter, Token, flipped, span};
 
 /// The rounds of correction. Short seeds survive the errors of uncorrected reads, and long ones tell more repeats apart.
 pub const ROUNDS: [Round; 2] =
-    [Round { seed_len: 4, thins_by_counts: false }, Round { seed_len: 12, thins_by_counts: true }];
+    [Round { seed_len: 4, thinning: Thinning::BySpanning }, Round { seed_len: 12, thinning: Thinning::ByCounts }];
 /// The round that finds the overlaps.
-pub const OVERLAPPING: Round = Round { seed_len: 8, thins_by_counts: false };
+pub const OVERLAPPING: Round = Round { seed_len: 8, thinning: Thinning::Never };
 /// A read with fewer tokens is not used.
 pub const FEWEST_TOKENS: usize = 8;
 /// So many distinct reads can be assembled.
@@ -56,8 +56,19 @@ pub const MOST_READS: u64 = 1 << 31;
 pub struct Round {
     /// The tokens in a seed.
     pub seed_len: usize,
-    /// Whether the reads of deep molecules are thinned by the counts of their seeds alone. Otherwise correction thins them.
-    pub thins_by_counts: bool,
+    /// How it thins deep molecules.
+    pub thinning: Thinning,
+}
+
+/// How a read is known to be of a deep molecule. A sample that is too deep as a whole is thinned by either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum Thinning {
+    /// The partners of its hot seeds span it.
+    BySpanning,
+    /// It has no seed of under two or three copies.
+    ByCounts,
+    /// No read is left out, since the graph needs every read that another overlaps.
+    Never,
 }
 
 impl Round {

@@ -84,6 +84,7 @@ fn a_deep_molecule_is_thinned_without_losing_its_weight_and_a_read_with_one_seed
     };
     let deep = weights(&[5000, 2, 5100]);
     assert!((45_000..55_000).contains(&deep.iter().sum::<u32>()) && deep.iter().filter(|&&it| it > 0).count() < 600);
+    assert!((0..100).all(|read| thinned_by_counts(read, &counted(&[5000]), super::OVERLAPPING, Depth(500)) == 1));
     assert!(weights(&[5000, 30, 5100]).iter().all(|&it| it == 1));
 }
 

@@ -95,9 +95,11 @@ impl Draft {
                     (needed.map(|it| (it - position) as i32), (position - positions[start]) as i32);
                 Seat { vertex: entry.to, span, position, needed }
             };
-            let seats = (from..members.len()).take_while(|&at| at <= end || positions[at] < needed[1]).map(seat);
+            let seats = (from..members.len()).take_while(|&at| at <= end || positions[at] < needed[1]);
+            let seats =
+                seats.filter(|&at| at >= start || needed[0] < positions[at] + i64::from(members[at].span)).map(seat);
             let entries = members[start..=end].iter().map(|it| it.entry).collect();
-            Some((Tile { entries, is_terminal }, seats.filter(|it| it.needed[0] < it.span as i32).collect()))
+            Some((Tile { entries, is_terminal }, seats.collect()))
         })
     }
 }
