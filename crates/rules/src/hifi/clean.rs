@@ -57,6 +57,11 @@ impl Graph {
             });
             self.tidy(small);
         }
+        // An arc that is much shorter than a rival at one end need only be shorter at the other.
+        self.unlink_all(|graph, from, arc| {
+            graph.is_beaten(from, arc.overlap, 70) && graph.is_beaten(arc.to.flipped(), arc.overlap, 100)
+        });
+        self.tidy(small);
         for _ in 0..MOST_PASSES {
             if self.remove_bridges() {
                 self.tidy(small);
@@ -83,7 +88,7 @@ impl Graph {
         }
     }
 
-    /// Removes the tips that have a rival, the lightest first. Says whether there were any.
+    /// Removes the tips that have a rival with no far shorter overlap, the lightest first. Says whether there were any.
     fn remove_tips(&mut self) -> bool {
         let tip = |graph: &Self, start| Vec::from_iter(graph.walk(start).take(TIP_READS + 1));
         let open = self.vertices().filter(|&it| self.entries(it) == 0 && !self.arcs(it).is_empty());
@@ -93,7 +98,10 @@ impl Graph {
         for (_, start) in starts {
             let path = tip(self, start);
             let onward = self.arcs(path[path.len() - 1]);
-            if path.len() <= TIP_READS && !onward.is_empty() && onward.iter().all(|arc| self.entries(arc.to) > 1) {
+            let last = path[path.len() - 1].flipped();
+            let has_rival =
+                |arc: &Arc| self.arcs(arc.to.flipped()).iter().any(|it| it.to != last && 3 * it.overlap >= arc.overlap);
+            if path.len() <= TIP_READS && !onward.is_empty() && onward.iter().all(has_rival) {
                 path.into_iter().for_each(|vertex| self.remove(vertex));
                 has_changed = true;
             }

@@ -154,7 +154,14 @@ pub fn matches<'a>(
             }
         }
         let greatest_count = chosen[hits[hits.len() - 1].rank()].count;
-        all.extend(tried.drain(..).max_by_key(Match::score).map(|it| Match { greatest_count, ..it }));
+        // In a tandem array, a longer match with one real difference is on the wrong diagonal.
+        let is_choice = tried.len() > 1;
+        all.extend(
+            tried
+                .drain(..)
+                .max_by_key(|it| (is_choice && !it.has_conflict(own), it.score()))
+                .map(|it| Match { greatest_count, ..it }),
+        );
     }
     all
 }

@@ -70,7 +70,7 @@ impl<'a> Match<'a> {
     }
 
     /// Whether the two differ anywhere in tokens of which none is weak.
-    fn has_conflict(&self, own: &[Token]) -> bool {
+    pub(super) fn has_conflict(&self, own: &[Token]) -> bool {
         let is_sure = |tokens: &[Token]| !tokens.iter().any(|token| token.is_weak());
         // At an end, the two are compared as far as both go.
         let clashes = |side: usize| {

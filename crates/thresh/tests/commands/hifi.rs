@@ -92,6 +92,24 @@ fn any_team_order_and_format_gives_the_reference() {
 }
 
 #[test]
+fn a_sample_that_is_far_too_deep_is_thinned_and_then_ordered_by_a_relative() {
+    let sandbox =
+        plant("--ploidy 1 --genome-size 150k --heterozygosity 0 --relative 0.01 --long-reads hifi --long-coverage 400");
+    sandbox.run("assemble -t 3 --nodes 3 -o out long.fq --relative relative.fa");
+    sandbox.run("reference -t 3 -o expected long.fq --relative relative.fa");
+    sandbox.assert_same("out", "expected", "with a relative");
+    let (run, score) = (sandbox.json("out/run.json"), score(&sandbox));
+    assert!(run["contigs"] == 1 && score.cuts == 0 && score.covered_bases > 140_000, "{score}");
+    let figure = |name: &str| run["hifi"][name].as_f64().unwrap();
+    assert!(
+        figure("coverage") > 300.0 && 4.0 * figure("corrected_reads") < figure("distinct_reads"),
+        "{}",
+        run["hifi"]
+    );
+    assert!(sandbox.path("out/scaffolds.fa").exists());
+}
+
+#[test]
 fn noisy_reads_are_refused_with_the_reason() {
     let sandbox = plant("--genome-size 300k --long-reads nanopore --long-coverage 30");
     for command in ["assemble --nodes 2", "reference"] {
