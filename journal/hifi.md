@@ -100,4 +100,5 @@ Thinning at first also ran in the round that finds the overlaps, and left arcs t
 - Alternates do not say where they belong, and `graph.gfa` has no links.
 - Nothing is saved after the second round of correction, so a late fault repeats a third of the job.
 - Homes and tiles are dealt equally, whatever a host's share.
+- Bases that fewer than three reads have voted on are not marked. A misjoin in ribosomal DNA left 74 wrong ones in 30 kb.
 - No real HiFi reads have been tried.
