@@ -58,6 +58,13 @@ Each sample goes to the owner of its digest, and a source's candidates are inter
 
 The one refusal that is given up: a probe that over 64 sources have counts as found, but not as found once.
 
+These are single runs on a busy machine, and both jobs are small enough to get the close look. The sketches take 2.5% of ingest's CPU time. A job of the full size, which should need no pass, has not been run.
+
+| Job | Steps of the search | Its cost |
+|---|---|---|
+| 2.4 Gbases in 1,024 lanes on 32 hosts of a fifth of a core | 3, where there were 256 | 5 CPU s and 1.2 s, with three quarters of the hosts busy |
+| 0.2 Gbases in 16,000 files on three nodes | 3 | 1.5 s |
+
 ## What stays unseen
 
 - A common stretch of under about a 400th of the job's reads, one of longer reads, and one in another order that is not all of one source and has too few duplicates, or over about a tenth.

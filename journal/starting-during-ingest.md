@@ -58,8 +58,17 @@ Each of 32 cores was a host with its own lane of `plant` at 200 Mb, and lost wha
 | Batches sent early | | 94%, 87%, 32% |
 | Calm job | 18.3, 18.5, 18.2 | 18.2, 18.0, 17.8 |
 
-That is 1.0 to 2.6 s, or 6% on average. The guess was right each time, and no calm job began early. **The slowest readers took 1.3 s longer** where most was sent early, which is more than the model charges: their shares may still be too large.
+That is 1.0 to 2.6 s, or 6% on average. The guess was right each time, and no calm job began early. **The slowest readers took 1.3 s longer** where most was sent early, which is more than the model charges: their shares may still be too large, or cores of one machine may slow each other (both guesses).
+
+**A worse series.** In [later runs at 250 Mb](shared-scans.md#what-each-part-gains), the early scatter did most of the work in only 2 of 12, and was then worth 1.7 s. Ingest took 3.9 to 5.2 s, against 3.3 to 3.9 in a build without it.
+Whether k was guessed wrong there, or the tails were too short, was not recorded. So the gain on one machine is not established. The first thing to try is to sample the late readers' batches at their partners.
+
 The queue of copies was not timed by itself, nor was taking over shared files. Neither has run on real hosts.
+
+## Many small files
+
+Uncompressed mates were always read in slices, a few lanes in each superstep, and each superstep planned over all lanes. A file is now read whole if each thread has the text of four such.
+With 16,000 files on three nodes, ingest fell from 49 s to 6, in single runs on a busy machine. Another 13 s pass before any node starts, in system calls that open each file about eleven times.
 
 ## All reads on one host
 
