@@ -12,6 +12,7 @@
 //! | `relative` | The seeds that both genomes have once | The homes |
 //! | `sections` | The placed pieces | The bucket of their chromosome |
 //! | `text` | The rows, and then the bases | The pages, and the *tiles* that write a megabase of `scaffolds.fa` each |
+//! | `lift` | The rows, and the contacts that are drawn or written | The homes, and then the tiles |
 //!
 //! # Memory
 //!
@@ -24,6 +25,7 @@
 mod genome;
 mod hic;
 mod kept;
+mod lift;
 mod page;
 mod relative;
 mod sections;
@@ -38,6 +40,7 @@ use thresh_rules::chromosomes::regions::Bounds;
 use thresh_rules::chromosomes::scaffolds::Evidence;
 
 pub use crate::genome::Genome;
+use crate::lift::Lift;
 use crate::relative::Relative;
 use crate::sections::Sections;
 pub use crate::text::{Scaffolds, Total};
@@ -51,6 +54,8 @@ pub struct Libraries<'a> {
     pub totals: Vec<[u64; 2]>,
     /// Visits each batch of each, on one thread of one node. The whole team calls it together.
     pub scan: &'a dyn Fn(&VisitBatch) -> Result<()>,
+    /// Whether their contacts are written to a file.
+    pub are_written: bool,
 }
 
 /// What orders the contigs, and how.
@@ -90,13 +95,18 @@ pub fn scaffold(team: &Team, contigs: &Genome, given: Given) -> Result<(Option<S
     let Some(evidence) = figures.ordered_by else { return Ok((None, figures)) };
 
     announce(Step::Order);
-    let ordered = match contacts.filter(|_| evidence == Evidence::HiC) {
-        Some(ends) => Some(hic::order(team, contigs, ends, (figures.depth(), bounds), &|| announce(Step::Advance))?),
-        None => None,
-    };
-    let relative = relative.filter(|it| it.kinship.is_close());
+    let (ends, shown) = contacts.map(|it| (it.ends, it.shown)).unzip();
+    let order = |ends| hic::order(team, contigs, ends, (figures.depth(), bounds), &|| announce(Step::Advance));
+    let (ordered, relative) = (ends.map(order).transpose()?, relative.filter(|it| it.kinship.is_close()));
     let sections = Sections::lay_out(team, contigs, ordered.as_ref(), relative.as_ref())?;
-    let guides = relative.map_or(Vec::new(), |it| it.guides);
-    let writer = sections.name(options, evidence, &guides, &mut figures);
-    Ok((Some(Scaffolds::spell(team, contigs, &sections, writer)?), figures))
+    let writer = sections.name(options, evidence, relative.as_ref().map_or(&[], |it| &it.guides), &mut figures);
+    let mut scaffolds = Scaffolds::spell(team, contigs, &sections, writer)?;
+
+    let lift = Lift::new(team, contigs, &sections, shown.unwrap_or_default())?;
+    figures.dot_plot = relative.map(|relative| lift.dot_plot(&relative, &figures)).transpose()?;
+    if evidence == Evidence::HiC {
+        let (picture, file) = lift.contact_map(&scaffolds, &figures, libraries.are_written)?;
+        (figures.contact_map, scaffolds.pairs_file) = (Some(picture), file);
+    }
+    Ok((Some(scaffolds), figures))
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use thresh_exchange::{Result, Team};
 use thresh_rules::chromosomes::Position;
+use thresh_rules::chromosomes::picture::Picture;
 use thresh_rules::chromosomes::relative::{self, Guide, Kinship, Match, Shared};
 use thresh_rules::chromosomes::seeds::{Seeding, Site};
 use thresh_shuffle::{Inbox, Record, together};
@@ -16,6 +17,8 @@ pub(crate) struct Relative {
     pub kinship: Kinship,
     /// The two sites of each shared seed, at the home of its contig.
     shared: Inbox,
+    /// The same for those that the dot plot shows.
+    pub dots: Inbox,
 }
 
 impl Relative {
@@ -35,19 +38,24 @@ impl Relative {
             })?;
         drop(relative);
         let layout = contigs.homes.layout(team, 2 * contigs.bases() / seeding.one_in as u64);
-        let ([shared], counts) = together(team, [layout], |[channel]| {
+        let sample = Picture::sample_of_dots(contigs.bases());
+        let ([shared, dots], counts) = together(team, [layout; 2], |[channel, of_dots]| {
             let counts = channel.map(own.indices(), |bucket, outbox| {
                 let (own, theirs) = (Sites::take(&own, bucket)?, Sites::take(&theirs, bucket)?);
                 let mut counts = [own.unique().count() as u64, theirs.unique().count() as u64, 0];
+                let mut dots = Vec::new();
                 for (here, there) in own.unique().filter_map(|(key, here)| Some((here, theirs.only(key)?))) {
-                    outbox.send(contigs.homes.bucket_of(here.centre()), &[here.0, there.0])?;
+                    let (home, sites) = (contigs.homes.bucket_of(here.centre()), [here.0, there.0]);
+                    outbox.send(home, &sites)?;
+                    dots.extend(sample.has(sites).then_some((home, sites)));
                     counts[2] += 1;
                 }
+                of_dots.with_outbox(|outbox| dots.iter().try_for_each(|(home, sites)| outbox.send(*home, sites)))?;
                 Ok(counts)
             })?;
             Ok([0, 1, 2].map(|kind| counts.iter().map(|it| it[kind]).sum()))
         })?;
-        Ok(Self { guides, kinship: Kinship(counts), shared })
+        Ok(Self { guides, kinship: Kinship(counts), shared, dots })
     }
 
     /// Places all pieces of one of this node's homes. That can be done once.

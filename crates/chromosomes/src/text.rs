@@ -15,10 +15,16 @@ use thresh_shuffle::{BucketId, BucketLayout, Compact, Inbox, Outbox, Record, Rec
 
 use crate::genome::Genome;
 use crate::kept::Kept;
+use crate::lift::PairsFile;
 use crate::page::Page;
 use crate::sections::Sections;
 
 const TILE_LETTERS: u64 = 1 << 20;
+
+/// The bucket of the tile that has a letter.
+pub(crate) fn tile_of(letter: u64) -> BucketId {
+    (letter / TILE_LETTERS) as BucketId
+}
 
 /// A quantity that must be conserved.
 pub struct Total {
@@ -33,7 +39,9 @@ pub struct Total {
 /// One node's range of the scaffolds.
 pub struct Scaffolds {
     tiles: Vec<Tile>,
+    pub(crate) layout: BucketLayout,
     writer: Writer,
+    pub(crate) pairs_file: Option<PairsFile>,
     /// The letters of all scaffolds.
     letters: u64,
     /// Nothing may be published unless each is conserved.
@@ -76,7 +84,7 @@ impl Scaffolds {
                     sections.rows(list)?.try_fold([0], |laid, row| {
                         pages.with_outbox(|outbox| ask_for_bases(contigs, &row, outbox))?;
                         let Range { start, end } = row.letters();
-                        outbox.send((start / TILE_LETTERS) as BucketId, &Compact(row))?;
+                        outbox.send(tile_of(start), &Compact(row))?;
                         Ok(sums([laid, [mark_of(start..end)]]))
                     })
                 })?;
@@ -100,7 +108,7 @@ impl Scaffolds {
             ("the marks of the lines of the AGP", listed, laid),
         ];
         let totals = totals.map(|(what, found, expected)| Total { what, found, expected }).into();
-        Ok(Self { tiles, writer, letters, totals })
+        Ok(Self { tiles, layout: of_tiles, writer, pairs_file: None, letters, totals })
     }
 
     /// This node's range of `scaffolds.fa`, of `scaffolds.agp` and of `doubts.tsv`. No other node is involved.
@@ -121,6 +129,23 @@ impl Scaffolds {
         self.lines(team, &[], Writer::write_size)
     }
 
+    /// The same for `contacts.pairs`, if that was asked for.
+    pub fn contacts(&self, team: &Team) -> Result<Option<Text<'_>>> {
+        self.pairs_file.as_ref().map(|file| file.text(team, &self.writer)).transpose()
+    }
+
+    /// The numbers of this node's tiles.
+    pub(crate) fn tiles(&self) -> Range<usize> {
+        0..self.tiles.len()
+    }
+
+    /// The first letter of one, and what is written for its rows.
+    pub(crate) fn lines_of(&self, tile: usize, write: fn(&Writer, &mut Vec<u8>, &Row)) -> Result<(u64, Vec<u8>)> {
+        let mut lines = Vec::new();
+        self.tiles[tile].rows.get()?.iter().for_each(|row| write(&self.writer, &mut lines, row));
+        Ok((self.tiles[tile].letters.start, lines))
+    }
+
     /// The number of the scaffolds of each length, on all nodes. The whole team must call this.
     pub fn lengths(&self, team: &Team) -> Result<Later<BTreeMap<u64, u64>>> {
         let own = team.for_each(self.tiles.len(), BTreeMap::new, |lengths, tile| {
@@ -137,8 +162,9 @@ impl Scaffolds {
 
     fn lines(&self, team: &Team, header: &'static [u8], write: fn(&Writer, &mut Vec<u8>, &Row)) -> Result<Text<'_>> {
         Text::measured(team, self.tiles.len(), move |tile, out| {
-            out.extend_from_slice(if self.tiles[tile].letters.start == 0 { header } else { &[] });
-            self.tiles[tile].rows.get().map(|rows| rows.iter().for_each(|row| write(&self.writer, out, row)))
+            let (first_letter, lines) = self.lines_of(tile, write)?;
+            out.extend([if first_letter == 0 { header } else { &[] }, &lines].into_iter().flatten());
+            Ok(())
         })
     }
 }
@@ -165,7 +191,7 @@ fn send_fragments(contigs: &Genome, wanted: &Inbox, index: usize, outbox: &mut O
                 record.clear();
                 [letter, reversed].write(&mut record);
                 page.write_part((part.start - first) as usize..(part.end - first) as usize, &mut record);
-                outbox.send((letter / TILE_LETTERS) as BucketId, &&record[..])?;
+                outbox.send(tile_of(letter), &&record[..])?;
                 (sent, letter) = (sums([sent, [mark_of(part), checksum_of(&record)]]), letter + len);
             }
         }

@@ -68,7 +68,7 @@ pub use source::{BEFORE_READER, FileIdentity, ShownInputs};
 pub use source::{BatchDigests, Declared, FileFacts, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes};
 pub use startup::Startup;
 pub use store::saved_bytes;
-pub use task::{EvaluationSpec, Task};
+pub use task::{EvaluationSpec, OrderSpec, Task};
 pub use thresh_assembly::{Course, LocalSample, Phase, Workload, mebibytes};
 pub use thresh_files::out::{CONTIGS, MANIFEST};
 pub use version::declare_version;

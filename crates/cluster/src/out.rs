@@ -26,8 +26,9 @@ pub(crate) fn id_of(job: JobKey, JobSpec { options, task, parts, .. }: &JobSpec)
     let (id, command) = match task {
         Task::Assemble => (hash_of(&(job.job, options, None::<()>, parts)), 0),
         Task::Evaluate(it) => (hash_of(&(job.job, options, Some(&it.assemblies), parts)), it.command),
-        Task::AssembleAlong(it) | Task::Scaffold { genomes: it, .. } => {
-            (hash_of(&(job.job, options, &it.assemblies, task.assembles(), parts)), it.command)
+        Task::AssembleAlong(it) | Task::Scaffold(it) => {
+            let id = hash_of(&(job.job, options, task.genomes(), task.assembles(), it.writes_contacts, parts));
+            (id, task.fasta().map_or(0, |it| it.command))
         }
         Task::Count { .. } | Task::Matrix(_) => (hash_of(&(job.job, options, task.summary(), parts)), 0),
     };

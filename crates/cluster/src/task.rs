@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thresh_files::out::{
-    AGP, DOUBTS, ERRORS, KMER_INDEX, KMER_RECORDS, KMER_SUMS, MATRIX, SCAFFOLDS, SEQUENCES, SIZES,
+    AGP, CONTACTS, DOUBTS, ERRORS, KMER_INDEX, KMER_RECORDS, KMER_SUMS, MATRIX, SCAFFOLDS, SEQUENCES, SIZES,
     large_files_of_assembly,
 };
 use thresh_panel::Panel;
@@ -27,15 +27,21 @@ pub enum Task {
     },
     /// The matrix of some tables. The job has no reads. The panel has the checksum of each table, so it stands for their content.
     Matrix(Arc<Panel>),
-    /// Contigs of the reads, and their order along the one genome of a relative.
-    AssembleAlong(EvaluationSpec),
+    /// Contigs of the reads, in a job that has a relative or writes its contacts. Hi-C alone needs no task of its own.
+    AssembleAlong(OrderSpec),
     /// An order of given contigs.
-    Scaffold {
-        /// The contigs, and then any relative.
-        genomes: EvaluationSpec,
-        /// Whether the job has reads, all of which are Hi-C.
-        has_hic: bool,
-    },
+    Scaffold(OrderSpec),
+}
+
+/// What a job that orders contigs into chromosomes reads and writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OrderSpec {
+    /// Any given contigs, and then any relative.
+    pub genomes: EvaluationSpec,
+    /// Whether it has Hi-C.
+    pub has_hic: bool,
+    /// Whether it writes the contacts of that.
+    pub writes_contacts: bool,
 }
 
 /// The FASTA files that a job reads besides its reads, such as those that `thresh evaluate` compares with them.
@@ -52,7 +58,7 @@ pub struct EvaluationSpec {
 impl Task {
     /// Whether it works on reads.
     pub fn has_reads(&self) -> bool {
-        !matches!(self, Self::Matrix(_) | Self::Scaffold { has_hic: false, .. })
+        !matches!(self, Self::Matrix(_) | Self::Scaffold(OrderSpec { has_hic: false, .. }))
     }
 
     /// Whether it makes contigs.
@@ -63,12 +69,20 @@ impl Task {
     /// Its FASTA files, if it has any.
     pub fn fasta(&self) -> Option<&EvaluationSpec> {
         match self {
-            Self::Evaluate(spec) | Self::AssembleAlong(spec) | Self::Scaffold { genomes: spec, .. } => Some(spec),
+            Self::Evaluate(spec) => Some(spec),
+            Self::AssembleAlong(spec) | Self::Scaffold(spec) => {
+                Some(&spec.genomes).filter(|it| !it.assemblies.is_empty())
+            }
             Self::Assemble | Self::Count { .. } | Self::Matrix(_) => None,
         }
     }
 
-    /// The paths of those.
+    /// Whether it writes the contacts of Hi-C.
+    pub fn writes_contacts(&self) -> bool {
+        matches!(self, Self::AssembleAlong(spec) | Self::Scaffold(spec) if spec.writes_contacts)
+    }
+
+    /// The paths of its FASTA files.
     pub fn genomes(&self) -> &[PathBuf] {
         self.fasta().map_or(&[], |spec| &spec.assemblies)
     }
@@ -82,7 +96,9 @@ impl Task {
     pub fn large_files(&self, options: &Options) -> Vec<&'static str> {
         match self {
             Self::Assemble | Self::AssembleAlong(_) => large_files_of_assembly(options.unitigs, options.gfa),
-            Self::Scaffold { .. } => vec![SIZES, SCAFFOLDS, AGP, DOUBTS],
+            Self::Scaffold(spec) => {
+                [SIZES, SCAFFOLDS, AGP, DOUBTS].into_iter().chain(spec.writes_contacts.then_some(CONTACTS)).collect()
+            }
             Self::Evaluate(_) => vec![ERRORS, SEQUENCES],
             Self::Count { .. } => vec![KMER_RECORDS, KMER_INDEX, KMER_SUMS],
             Self::Matrix(_) => vec![MATRIX, KMER_SUMS],

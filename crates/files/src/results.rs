@@ -16,6 +16,8 @@ pub const SCAFFOLDS: &str = "scaffolds.fa";
 pub const AGP: &str = "scaffolds.agp";
 /// The places in the scaffolds that Hi-C or a relative leaves in doubt.
 pub const DOUBTS: &str = "doubts.tsv";
+/// The contacts of Hi-C on the scaffolds.
+pub const CONTACTS: &str = "contacts.pairs";
 /// The length of each scaffold. Only `thresh scaffold` writes it, as its last file.
 pub const SIZES: &str = "scaffolds.sizes";
 /// The graph.
@@ -73,7 +75,7 @@ pub(crate) fn is_last(name: &str) -> bool {
 /// Whether a result has the same bytes in every attempt. The reports and the manifest do not.
 pub(crate) fn is_repeatable(name: &str) -> bool {
     [CONTIGS, ALTERNATES, TABLE, SCAFFOLDS, AGP, GRAPH, SPECTRUM, SEQUENCES, ERRORS, COPIES].contains(&name)
-        || [KMER_RECORDS, KMER_INDEX, KMER_SUMS, MATRIX, SAMPLE_NAMES, DOUBTS, SIZES].contains(&name)
+        || [KMER_RECORDS, KMER_INDEX, KMER_SUMS, MATRIX, SAMPLE_NAMES, DOUBTS, CONTACTS, SIZES].contains(&name)
 }
 
 /// The id of the assembly that a file of this name is a part of.

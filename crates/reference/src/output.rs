@@ -87,6 +87,7 @@ impl Assembly {
             (out::SCAFFOLDS, scaffolds.map(|it| &it[0][..])),
             (out::AGP, scaffolds.map(|it| &it[1][..])),
             (out::DOUBTS, ordered.map(|it| &it[2][..])),
+            (out::CONTACTS, self.chromosomes.as_ref().and_then(|it| it.contacts.as_deref())),
             (out::CONTIGS, Some(&self.contigs)),
         ]
     }

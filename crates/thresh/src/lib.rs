@@ -322,7 +322,8 @@ fn reference(args: &args::Reference) -> Result<()> {
     }
     let mut reads = thresh_reference::Reads::from_lanes(batches, |lane| args.assembly.given_as(lane, &lanes[lane]))
         .checked(&options)?;
-    let args::Evidence { hic, relative } = &args.assembly.evidence;
+    let args::Evidence { hic, relative, contacts } = &args.assembly.evidence;
+    reads.evidence.writes_contacts = *contacts;
     reads.evidence.relative = relative.as_deref().map(thresh_reference::records).transpose()?;
     let assembly = thresh_reference::assemble(&reads, &options);
     let hic = Vec::from_iter(hic.iter().map(|[first, second]| format!("{},{}", first.display(), second.display())));

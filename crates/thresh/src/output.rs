@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use thresh_cluster::{AssemblyVersion, BEFORE_READER, Provenance, ReadLane, Task, digest_of_names};
 use thresh_files::Drafts;
-use thresh_files::out::{self, CONTIGS, COPIES, DOUBTS, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM, STEPS};
+use thresh_files::out::{self, CONTACTS, CONTIGS, COPIES, DOUBTS, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM, STEPS};
 use thresh_reads::{ReadFiles, Stamp, is_pipe};
 use thresh_version::VERSION;
 
@@ -18,8 +18,8 @@ use crate::slurm_step::Step;
 use crate::{inputs, machine};
 
 /// The terms of a [`request`] that all nodes of a job have in common.
-const COMMON_TERMS: [&str; 8] =
-    ["version", "evaluated", "max_count", "min_samples", "samples", "options", "parts", "job_name"];
+const COMMON_TERMS: [&str; 9] =
+    ["version", "evaluated", "contacts", "max_count", "min_samples", "samples", "options", "parts", "job_name"];
 
 const OUT: &str = "out_digest";
 
@@ -48,7 +48,7 @@ pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>>
         Task::Evaluate(spec) => {
             ([[COPIES, SPECTRUM], thresh_report::EVALUATION_FILES].concat(), spec.assemblies.clone())
         }
-        Task::Scaffold { genomes, .. } => (thresh_report::EVALUATION_FILES.to_vec(), genomes.assemblies.clone()),
+        Task::Scaffold(_) => (thresh_report::EVALUATION_FILES.to_vec(), job.task.genomes().to_vec()),
         Task::Count { .. } => (vec![SPECTRUM, RUN], Vec::new()),
         Task::Matrix(panel) => (vec![SAMPLE_NAMES, RUN], panel.files()),
     };
@@ -119,8 +119,8 @@ fn check_for_assembly(
     let (folder, options) = (&assembly.out, assembly.options()?);
     ensure_same_kind(folder, &out::held_names(folder), &[CONTIGS])?;
     let files = out::large_files_of_assembly(options.unitigs, options.gfa).into_iter().chain([SPECTRUM]);
-    let Evidence { hic, relative } = &assembly.evidence;
-    let files = files.chain((!hic.is_empty() || relative.is_some()).then_some(DOUBTS));
+    let evidence @ Evidence { relative, contacts, .. } = &assembly.evidence;
+    let files = files.chain(evidence.is_given().then_some(DOUBTS)).chain(contacts.then_some(CONTACTS));
     let forfeited = check(assembly, files.chain(other_files), relative.as_slice(), may_be_own)?;
     if !options.gfa && out::is_foreign(folder, GRAPH)? {
         tracing::warn!("{} stays as it is, and is not the graph of this assembly", folder.join(GRAPH).display());
@@ -215,7 +215,10 @@ fn common_terms(job: &Job) -> Result<Value> {
         "run_id": job.cluster.run_id,
     });
     match &job.task {
-        Task::Assemble | Task::Evaluate(_) | Task::AssembleAlong(_) | Task::Scaffold { .. } => {}
+        Task::Assemble | Task::Evaluate(_) => {}
+        Task::AssembleAlong(spec) | Task::Scaffold(spec) => {
+            terms["contacts"] = json!(spec.writes_contacts.then_some(true))
+        }
         Task::Count { max_count } => terms["max_count"] = json!(max_count),
         Task::Matrix(panel) => {
             (terms["samples"], terms["min_samples"]) = (json!(panel.lines()), json!(panel.min_samples))

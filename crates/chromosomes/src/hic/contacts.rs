@@ -6,8 +6,9 @@ use thresh_exchange::{Result, Team};
 use thresh_reads::Batch;
 use thresh_rules::chromosomes::contacts::{Hit, Ligation, PLACE_BITS, PairCounts, seeds_of_mate};
 use thresh_rules::chromosomes::figures::Figures;
+use thresh_rules::chromosomes::picture::Picture;
 use thresh_rules::chromosomes::seeds::{Seeding, Site};
-use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, all_to_all, together};
+use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, all_to_all, together};
 
 use crate::Libraries;
 use crate::genome::Genome;
@@ -16,42 +17,62 @@ use crate::seeds::{self, Sites};
 /// About so many seeds of a mate are hits.
 const HITS_PER_MATE: u64 = 3;
 
-/// Gives the position of each end of each contact and that of its other end, and counts the contacts in the figures. The whole team
-/// must call this.
+/// The distinct contacts of the libraries that can be used.
+pub(crate) struct Contacts {
+    /// The position of each end and that of its other end, at the home of the former.
+    pub ends: Inbox,
+    /// The two sites of those that are drawn or written.
+    pub shown: Vec<RecordList>,
+}
+
+/// Also counts them in the figures. The whole team must call this.
 pub(crate) fn contacts(
     team: &Team,
     contigs: &Genome,
     libraries: &Libraries,
     figures: &mut Figures,
-) -> Result<Option<Inbox>> {
+) -> Result<Option<Contacts>> {
     if libraries.totals.is_empty() {
         return Ok(None);
     }
-    let ids = MateIds::of(libraries);
+    let (ids, mut shown) = (MateIds::of(libraries), Vec::new());
     let (counts, ligations) = ligations(team, hits(team, contigs, libraries, ids)?, libraries, ids)?;
-    let layout = contigs.homes.layout(team, 2 * ligations.team_words());
-    let ([ends], [contacts]) = together(team, [layout], |[channel]| {
-        let counts = channel.map(ligations.indices(), |bucket, outbox| {
-            let mut molecules = HashMap::<u64, Ligation>::default();
-            ligations.buckets().drain(bucket, |words| {
-                for [library, one, other] in <[u64; 3]>::read_all(words) {
-                    let (library, new) = (library as usize, Ligation([Hit(one), Hit(other)]));
-                    if counts[library].verdict().is_ok() {
-                        molecules.entry(new.molecule(library)).and_modify(|it| *it = new.min(*it)).or_insert(new);
-                    }
+    let is_used = Vec::from_iter(counts.iter().map(|it| it.verdict().is_ok()));
+    figures.libraries = counts;
+    let (sample, are_all_shown) = (Picture::sample_of_contacts(figures), libraries.are_written);
+    let ([ends], [count]) = together(team, [contigs.homes.layout(team, 2 * ligations.team_words())], |[channel]| {
+        let buckets = channel.map(ligations.indices(), |bucket, outbox| {
+            let (molecules, mut shown) = (without_duplicates(&ligations, bucket, &is_used)?, Vec::new());
+            for ligation in molecules.values() {
+                let ([one, other], sites) = (ligation.contact(), ligation.sites().map(|it| it.0));
+                [[one, other], [other, one]]
+                    .iter()
+                    .try_for_each(|ends| outbox.send(contigs.homes.bucket_of(ends[0]), ends))?;
+                if are_all_shown || sample.has(sites) {
+                    sites.write(&mut shown);
                 }
-                Ok(())
-            })?;
-            for ends in molecules.values().map(|it| it.contact()).flat_map(|[one, other]| [[one, other], [other, one]])
-            {
-                outbox.send(contigs.homes.bucket_of(ends[0]), &ends)?;
             }
-            Ok(molecules.len() as u64)
+            Ok((molecules.len() as u64, RecordList::new(shown, team.pool())?))
         })?;
+        let counts: Vec<u64>;
+        (counts, shown) = buckets.into_iter().unzip();
         Ok([counts.into_iter().sum()])
     })?;
-    (figures.libraries, figures.contacts) = (counts, contacts);
-    Ok(Some(ends))
+    figures.contacts = count;
+    Ok(Some(Contacts { ends, shown }))
+}
+
+/// Empties a bucket, and gives the least ligation of each molecule of the libraries that are used.
+fn without_duplicates(ligations: &Inbox, bucket: usize, is_used: &[bool]) -> Result<HashMap<u64, Ligation>> {
+    let mut molecules = HashMap::<u64, Ligation>::default();
+    ligations.buckets().drain(bucket, |words| {
+        for [library, one, other] in <[u64; 3]>::read_all(words).filter(|it| is_used[it[0] as usize]) {
+            let new = Ligation([Hit(one), Hit(other)]);
+            molecules.entry(new.molecule(library as usize)).and_modify(|it| *it = new.min(*it)).or_insert(new);
+        }
+        Ok(())
+    })?;
+    Ok(molecules)
 }
 
 /// Gives each mate a number that says its library, its batch and its place there. The two of a pair differ in the lowest bit.

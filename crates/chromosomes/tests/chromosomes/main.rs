@@ -2,7 +2,7 @@
 
 mod sample;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use thresh_chromosomes::{Genome, Given, Libraries, VisitBatch};
 use thresh_exchange::Team;
@@ -42,26 +42,28 @@ fn on_team(nodes: usize, pool_bytes: u64, contigs: &[Record], given: &reference:
             let own = all.enumerate().skip(team.rank()).step_by(nodes).collect();
             team.map(own, |(number, (library, batch))| visit(library, number, batch)).map(drop)
         };
-        let libraries = Libraries { totals: given.libraries.iter().map(totals).collect(), scan };
+        let libraries = Libraries { totals: given.libraries.iter().map(totals).collect(), scan, are_written: true };
         let relative = given.relative.as_ref().map(|records| genome(team, records, 70_001 * nodes));
         let given = Given { libraries, relative, bounds, options: &Options::DEFAULT, announce: &|_| () };
         let contigs = genome(team, contigs, 1_000_000 / nodes.pow(3));
         let (scaffolds, figures) = thresh_chromosomes::scaffold(team, &contigs, given).unwrap();
         scaffolds.iter().flat_map(|it| &it.totals).for_each(|it| assert_eq!(it.found, it.expected, "{}", it.what));
-        (scaffolds.map(|it| it.texts(team).unwrap().map(|text| text.to_vec().unwrap())), figures)
+        let contacts = scaffolds.as_ref().and_then(|it| it.contacts(team).unwrap()).map(|it| it.to_vec().unwrap());
+        (scaffolds.map(|it| it.texts(team).unwrap().map(|text| text.to_vec().unwrap())), figures, contacts)
     });
     assert!(shares.iter().all(|it| it.1 == shares[0].1));
     let file = |file: usize| shares.iter().flat_map(|it| it.0.as_ref().unwrap()[file].clone()).collect();
-    Chromosomes { texts: shares[0].0.as_ref().map(|_| [0, 1, 2].map(file)), figures: shares[0].1.clone() }
+    let contacts = shares.iter().map(|it| it.2.clone()).collect::<Option<Vec<_>>>().map(|all| all.concat());
+    Chromosomes { contacts, texts: shares[0].0.as_ref().map(|_| [0, 1, 2].map(file)), figures: shares[0].1.clone() }
 }
 
 /// Gives the result of the reference, once teams have made the same.
 fn ordered(sample: &Sample, libraries: Vec<Vec<Batch>>, relative: Option<Vec<Record>>, bounds: Bounds) -> Chromosomes {
-    let given = reference::Given { libraries, relative };
+    let given = reference::Given { writes_contacts: !libraries.is_empty(), libraries, relative };
     let expected = reference::scaffold(&sample.contigs, &given, bounds, &Options::DEFAULT);
     for (nodes, pool_bytes) in [(1, u64::MAX), (2, 1 << 16), (5, u64::MAX)] {
         let found = on_team(nodes, pool_bytes, &sample.contigs, &given, bounds);
-        assert_eq!(found.figures, expected.figures, "on {nodes} nodes");
+        assert!(found.figures == expected.figures, "the figures differ on {nodes} nodes");
         assert!(found == expected, "the texts differ on {nodes} nodes");
     }
     expected
@@ -196,10 +198,37 @@ fn evidence_that_is_no_use_gives_its_reason_and_no_chromosomes() {
 }
 
 #[test]
+fn each_written_contact_is_where_its_mates_lie_in_the_scaffolds() {
+    let mut sample = usual_sample(9);
+    let library = sample.hic(30_000);
+    let result = ordered(&sample, vec![library.clone()], None, Bounds::USUAL);
+    let fasta = Vec::from_iter(str::from_utf8(&result.texts.as_ref().unwrap()[0]).unwrap().lines());
+    let scaffolds =
+        BTreeMap::from_iter(fasta.chunks(2).map(|it| (it[0][1..].split(' ').next().unwrap(), it[1].as_bytes())));
+    // Each word of a mate names its pair and that mate.
+    let (mates, mut words) = (Vec::from_iter(library.iter().flat_map(Batch::reads)), HashMap::<_, Vec<_>>::new());
+    mates
+        .iter()
+        .enumerate()
+        .for_each(|(mate, it)| it.windows(21).for_each(|word| words.entry(word).or_default().push(mate)));
+    let lines = str::from_utf8(result.contacts.as_ref().unwrap()).unwrap().lines().filter(|it| !it.starts_with('#'));
+    let lines = Vec::from_iter(lines.map(|line| Vec::from_iter(line.split('\t'))));
+    for line in &lines {
+        let [one, other] = [0, 1].map(|end| {
+            let word = &scaffolds[line[1 + 2 * end]][line[2 + 2 * end].parse::<usize>().unwrap() - 11..][..21];
+            &words[&if line[5 + end] == "-" { other_strand(word) } else { word.to_vec() }[..]]
+        });
+        assert!(one.iter().any(|mate| other.contains(&(mate ^ 1))), "{line:?}");
+    }
+    let drawn: u32 = result.figures.contact_map.unwrap().cells.iter().sum();
+    assert!(lines.len() as u64 == result.figures.contacts && lines.len() > 20_000 && drawn as usize == lines.len());
+}
+
+#[test]
 fn a_library_that_is_no_use_changes_nothing_beside_a_good_one() {
     let mut sample = usual_sample(8);
     let (good, random) = (sample.hic(50_000), sample.pairs(50_000, 1.0, 1.0..2.0));
-    let alone = reference::Given { libraries: vec![good.clone()], relative: None };
+    let alone = reference::Given { libraries: vec![good.clone()], ..Default::default() };
     let alone = reference::scaffold(&sample.contigs, &alone, Bounds::USUAL, &Options::DEFAULT);
     assert!(alone.texts.is_some() && ordered(&sample, vec![random, good], None, Bounds::USUAL).texts == alone.texts);
 }

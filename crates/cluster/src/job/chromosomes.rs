@@ -14,6 +14,7 @@ use super::ingest::Reads;
 use super::publish::{Ordered, Publisher};
 use crate::protocol::job_state::Outcome;
 use crate::provenance::Provenance;
+use crate::task::Task;
 
 /// FASTA files are read and saved.
 const READ: Phase = Phase::named("load");
@@ -26,7 +27,7 @@ const STAGE: u16 = super::PUBLISHING_STAGE - 1;
 
 /// Orders the contigs of an assembly, if the job has Hi-C or a relative. `reader` is given for the latter.
 pub(super) fn of_assembly(
-    stages: &Context,
+    (stages, task): (&Context, &Task),
     finished: &Finished,
     reader: Option<&Evaluator>,
     keys: &mut SavedAssemblies,
@@ -39,10 +40,10 @@ pub(super) fn of_assembly(
     stages.progress.begin_stage(STAGE);
     stages.enter(0, READ);
     let contigs = Genome::of_contigs(stages.team, &finished.sequences.contigs, stages.options)?;
-    let Some(reader) = reader else { return order(stages, &contigs, None, reads.provenance.clone()).map(Some) };
+    let Some(reader) = reader else { return order((stages, task), &contigs, None, reads.provenance.clone()).map(Some) };
     let (saved, assemblies) = reader.find_or_save(stages, keys, 0)?;
     let provenance = Provenance { assemblies, ..reads.provenance.clone() };
-    order(stages, &contigs, Some(load(stages, reader, &saved, 0)?), provenance).map(Some)
+    order((stages, task), &contigs, Some(load(stages, reader, &saved, 0)?), provenance).map(Some)
 }
 
 /// The program of `thresh scaffold`.
@@ -57,7 +58,8 @@ pub(super) fn scaffold(
     let (saved, assemblies) = reader.find_or_save(stages, keys, 1)?;
     let (contigs, name) = load(stages, reader, &saved, 0)?;
     let relative = (assemblies.len() > 1).then(|| load(stages, reader, &saved, 1)).transpose()?;
-    let ordered = order(stages, &contigs, relative, Provenance { assemblies, ..reads.provenance.clone() })?;
+    let task = &publisher.out.config.spec.task;
+    let ordered = order((stages, task), &contigs, relative, Provenance { assemblies, ..reads.provenance.clone() })?;
     drop(contigs);
     let Some(scaffolds) = &ordered.scaffolds else {
         let reasons = Vec::from_iter(ordered.warnings.into_iter().map(|it| it.sentence)).join(". Also, ");
@@ -83,7 +85,7 @@ fn load(stages: &Context, reader: &Evaluator, saved: &Checkpoint, number: usize)
 }
 
 fn order(
-    stages: &Context,
+    (stages, task): (&Context, &Task),
     contigs: &Genome,
     relative: Option<(Genome, String)>,
     provenance: Provenance,
@@ -107,7 +109,7 @@ fn order(
         }
     };
     let (relative, name) = relative.unzip();
-    let (libraries, options) = (Libraries { totals, scan }, stages.options);
+    let (libraries, options) = (Libraries { totals, scan, are_written: task.writes_contacts() }, stages.options);
     let given = Given { libraries, relative, bounds: Bounds::USUAL, options, announce };
     let (scaffolds, figures) = thresh_chromosomes::scaffold(stages.team, contigs, given)?;
     scaffolds.iter().flat_map(|it| &it.totals).try_for_each(|it| stages.verify(it.what, it.found, it.expected))?;

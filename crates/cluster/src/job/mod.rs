@@ -38,7 +38,7 @@ pub(crate) use self::sharing::LatestBacklog;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::{Outcome, Stop};
 use crate::protocol::messages::{Phase, State};
-use crate::task::Task;
+use crate::task::{OrderSpec, Task};
 
 /// What a node keeps in memory from one epoch to the next. Losing it costs only time.
 #[derive(Default)]
@@ -104,7 +104,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
                 reader(spec).run(&publisher, &reads, &untrimmed, &pooled.tables, &mut cache.assemblies)
             });
         }
-        Task::Scaffold { genomes, .. } => {
+        Task::Scaffold(OrderSpec { genomes, .. }) => {
             let split = SplitReads::new(&untrimmed)?;
             return finish(&publisher, || {
                 chromosomes::scaffold(&publisher, &split.context(), &reader(genomes), &mut cache.assemblies, &reads)
@@ -133,7 +133,13 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
             false => thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs)?,
         };
         let relative = spec.task.fasta().map(reader);
-        let ordered = chromosomes::of_assembly(&stages, &finished, relative.as_ref(), &mut cache.assemblies, &reads)?;
+        let ordered = chromosomes::of_assembly(
+            (&stages, &spec.task),
+            &finished,
+            relative.as_ref(),
+            &mut cache.assemblies,
+            &reads,
+        )?;
         member.team.catch_up()?;
         publisher.publish(&reads, trimmed.trimming(), &finished, ordered.as_ref()).inspect(|_| pooled.pairs.clear())
     })

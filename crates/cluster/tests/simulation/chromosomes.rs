@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use thresh_cluster::{EvaluationSpec, Phase, SourceKind, Task};
+use thresh_cluster::{EvaluationSpec, OrderSpec, Phase, SourceKind, Task};
 use thresh_reads::Batch;
 use thresh_reference::chromosomes::{Given, scaffold};
 use thresh_reference::{Reads, Record};
@@ -33,7 +33,7 @@ pub fn order_instead(workload: &mut Workload) {
 
     let mutate = |letters: &Vec<u8>| letters.iter().map(|&it| if one_in(150) { pick(b"ACGTN") } else { it }).collect();
     let relative = (libraries == 0 || one_in(2)).then(|| named("chr", genome.iter().map(mutate)));
-    let mut given = Given { libraries: Vec::new(), relative };
+    let mut given = Given { libraries: Vec::new(), relative, writes_contacts: libraries > 0 && one_in(2) };
     workload.inputs.clear();
     for number in 0..libraries {
         let pairs = Vec::from_iter((0..900 / libraries).map(|_| draw_contact(&genome)));
@@ -48,6 +48,8 @@ pub fn order_instead(workload: &mut Workload) {
     let mut paths = Vec::from_iter(given.relative.iter().map(|records| write_fasta("relative".into(), records)));
     let genomes =
         |assemblies: Vec<PathBuf>| EvaluationSpec { assemblies, batch_letters: pick(&[100, 700, 5000]), command: 0 };
+    let (has_hic, writes_contacts) = (libraries > 0, given.writes_contacts);
+    let order = |paths| OrderSpec { genomes: genomes(paths), has_hic, writes_contacts };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     if assembles {
         let pairs = Vec::from_iter((0..2200).map(|_| {
@@ -56,7 +58,8 @@ pub fn order_instead(workload: &mut Workload) {
             [insert[..READ].to_vec(), reverse_complement(insert)[..READ].to_vec()]
         }));
         workload.inputs.push(draw_scaled_lane(libraries, &pairs, true, spec, SCALE));
-        spec.task = if paths.is_empty() { Task::Assemble } else { Task::AssembleAlong(genomes(paths)) };
+        spec.task =
+            if paths.is_empty() && !writes_contacts { Task::Assemble } else { Task::AssembleAlong(order(paths)) };
         let mut reads = Reads::from_pairs(pairs);
         reads.evidence = given;
         workload.expected = pool.install(|| thresh_reference::assemble(&reads, &spec.options));
@@ -65,7 +68,7 @@ pub fn order_instead(workload: &mut Workload) {
         fastrand::shuffle(&mut contigs);
         let contigs = named("c", contigs.into_iter());
         paths.insert(0, write_fasta("contigs".into(), &contigs));
-        spec.task = Task::Scaffold { genomes: genomes(paths), has_hic: libraries > 0 };
+        spec.task = Task::Scaffold(order(paths));
         workload.expected.chromosomes = Some(pool.install(|| scaffold(&contigs, &given, Bounds::USUAL, &spec.options)));
     }
 }

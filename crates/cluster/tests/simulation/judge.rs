@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use thresh_cluster::Phase;
 use thresh_cluster::{CONTIGS, MANIFEST};
-use thresh_files::out::{AGP, COPIES, DOUBTS, ERRORS, SCAFFOLDS, SIZES, SPECTRUM, finished};
+use thresh_files::out::{AGP, CONTACTS, COPIES, DOUBTS, ERRORS, SCAFFOLDS, SIZES, SPECTRUM, finished};
 use thresh_rules::format::spectrum_tsv;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -358,7 +358,8 @@ impl Judge {
         let (last_file, texts, right_spectrum) = match evaluation {
             Some(it) => (ERRORS, it.texts().map(|(name, text)| (name, Some(text))).to_vec(), it.spectrum.clone()),
             None if !self.workload.spec.task.assembles() => {
-                let of_scaffolds = expected.texts().into_iter().filter(|it| [SCAFFOLDS, AGP, DOUBTS].contains(&it.0));
+                let of_scaffolds =
+                    expected.texts().into_iter().filter(|it| [SCAFFOLDS, AGP, DOUBTS, CONTACTS].contains(&it.0));
                 (SIZES, of_scaffolds.collect(), Vec::new())
             }
             None => (CONTIGS, expected.texts(), spectrum_tsv(&expected.spectrum).into_bytes()),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use thresh_reads::{Batch, PackedRead, Summary};
-use thresh_rules::chromosomes::contacts::{Hit, PairCounts, seeds_of_mate};
+use thresh_rules::chromosomes::contacts::{Hit, Ligation, PairCounts, seeds_of_mate};
 use thresh_rules::chromosomes::figures::Figures;
 use thresh_rules::chromosomes::order::{Seat, Setting};
 use thresh_rules::chromosomes::pieces::{Depth, Piece, Profile, Spanning};
@@ -15,7 +15,7 @@ use thresh_rules::chromosomes::{Contact, Distances, Position};
 use super::genome::Genome;
 
 /// Gives the contacts of the libraries that can be used, and counts them in the figures.
-pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut Figures) -> Vec<Contact> {
+pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut Figures) -> Vec<Ligation> {
     if libraries.is_empty() {
         return Vec::new();
     }
@@ -35,7 +35,7 @@ pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut 
         let mut ligations = Vec::from_iter(ligations.map(|it| (it.molecule(library), it)));
         ligations.sort_unstable();
         ligations.dedup_by_key(|it| it.0);
-        contacts.extend(ligations.iter().filter(|_| counts.verdict().is_ok()).map(|it| it.1.contact()));
+        contacts.extend(ligations.iter().filter(|_| counts.verdict().is_ok()).map(|it| it.1));
         figures.libraries.push(counts);
     }
     figures.contacts = contacts.len() as u64;

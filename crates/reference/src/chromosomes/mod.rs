@@ -6,7 +6,10 @@ mod hic;
 use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::agp::AGP_HEADER;
+use thresh_rules::chromosomes::contacts::Ligation;
 use thresh_rules::chromosomes::figures::Figures;
+use thresh_rules::chromosomes::pairs_file::{self, COLUMNS, FIRST_LINES, Lifted};
+use thresh_rules::chromosomes::picture::Picture;
 use thresh_rules::chromosomes::regions::Bounds;
 use thresh_rules::chromosomes::relative::{self, Guide, Kinship, Shared};
 use thresh_rules::chromosomes::scaffolds::{
@@ -24,6 +27,8 @@ pub struct Given {
     pub libraries: Vec<Vec<Batch>>,
     /// The genome of a relative.
     pub relative: Option<Vec<Record>>,
+    /// Whether the contacts are written.
+    pub writes_contacts: bool,
 }
 
 /// What every correct run on the same contigs and evidence produces.
@@ -31,6 +36,8 @@ pub struct Given {
 pub struct Chromosomes {
     /// The bytes of `scaffolds.fa`, `scaffolds.agp` and `doubts.tsv`, unless no evidence could be used.
     pub texts: Option<[Vec<u8>; 3]>,
+    /// Those of `contacts.pairs`, if there are those and it was asked for.
+    pub contacts: Option<Vec<u8>>,
     /// What is reported.
     pub figures: Figures,
 }
@@ -53,11 +60,13 @@ pub fn scaffold(contigs: &[Record], given: &Given, bounds: Bounds, options: &Opt
     let relative = given.relative.as_ref().map(|records| Relative::compare(&genome, &Genome::new(records)));
     figures.kinship = relative.as_ref().map(|it| it.kinship);
     figures.ordered_by = figures.evidence();
-    let Some(evidence) = figures.ordered_by else { return Chromosomes { texts: None, figures } };
+    let Some(evidence) = figures.ordered_by else { return Chromosomes { texts: None, contacts: None, figures } };
 
     let relative = relative.filter(|it| it.kinship.is_close()).unwrap_or_default();
     let (pieces, count) = match evidence {
-        Evidence::HiC => hic::order(&genome, &contacts, figures.depth(), bounds),
+        Evidence::HiC => {
+            hic::order(&genome, &Vec::from_iter(contacts.iter().map(|it| it.contact())), figures.depth(), bounds)
+        }
         Evidence::Relative => (genome.sequences.iter().map(|it| (it.1.clone(), None)).collect(), relative.guides.len()),
     };
     let (mut chromosomes, mut unplaced) = (vec![Vec::new(); count], Vec::new());
@@ -80,7 +89,38 @@ pub fn scaffold(contigs: &[Record], given: &Given, bounds: Bounds, options: &Opt
         all_rows.extend(rows.into_iter().map(|row| row.after(&before)));
         before += section.totals;
     }
-    Chromosomes { texts: Some(texts(&genome, &all_rows, &writer)), figures }
+    let lifted = lift(&all_rows, &contacts, &relative, &mut figures);
+    let contacts = given.writes_contacts.then(|| {
+        let mut text = FIRST_LINES.to_vec();
+        all_rows.iter().for_each(|row| pairs_file::write_size(&writer, &mut text, row));
+        text.extend(COLUMNS);
+        lifted.iter().for_each(|ends| pairs_file::write_contact(&writer, &mut text, ends));
+        text
+    });
+    Chromosomes { texts: Some(texts(&genome, &all_rows, &writer)), contacts, figures }
+}
+
+/// Draws the pictures, and gives all contacts as they lie in the scaffolds, in order.
+fn lift(rows: &[Row], contacts: &[Ligation], relative: &Relative, figures: &mut Figures) -> Vec<[Lifted; 2]> {
+    let (mut rows, mut lifted) = (rows.to_vec(), Vec::new());
+    rows.sort_unstable_by_key(|row| row.component.bases.start);
+    let (mut map, sample) = (Picture::contact_map(figures), Picture::sample_of_contacts(figures));
+    for sites in contacts.iter().map(|it| it.sites()) {
+        let [one, other] = sites.map(|site| Lifted::new(&rows, site));
+        lifted.push([one.min(other), one.max(other)]);
+        if sample.has(sites.map(|it| it.0)) {
+            map.add([one.letter, other.letter]);
+        }
+    }
+    let (mut plot, sample) =
+        (Picture::dot_plot(figures, &relative.guides), Picture::sample_of_dots(figures.contig_bases));
+    for Shared { here, there } in relative.shared.iter().filter(|it| sample.has([it.here.0, it.there.0])) {
+        plot.add([Lifted::new(&rows, *here).letter, there.centre()]);
+    }
+    figures.contact_map = (!contacts.is_empty()).then_some(map);
+    figures.dot_plot = relative.kinship.is_close().then_some(plot);
+    lifted.sort_unstable();
+    lifted
 }
 
 #[derive(Default)]

@@ -3,6 +3,7 @@
 use thresh_rules::chromosomes::figures::Listed;
 
 use super::Chromosomes;
+use super::picture::draw;
 use crate::html::{card, table};
 use crate::page::sections_of;
 use crate::text::{self, exact};
@@ -12,8 +13,23 @@ impl Chromosomes {
     pub(crate) fn section(&self) -> String {
         match self.ordered_by {
             None => String::new(),
-            Some(_) => sections_of(&[("The chromosomes", self.list())]),
+            Some(_) => sections_of(&[("The chromosomes", self.pictures() + &self.list())]),
         }
+    }
+
+    fn pictures(&self) -> String {
+        let of_map = "Each chromosome should be a square with a dark diagonal. A fainter cross is usual in cereals, whose \
+                      arms lie side by side. A dark spot off the diagonal shows a false join or a missing one.";
+        let of_plot = "The scaffolds run from left to right, and the relative from top to bottom. Where the two agree, each scaffold is one \
+                       diagonal.";
+        let pictures = [
+            ("Contact map", of_map, &self.contact_map, true),
+            ("Against the relative", of_plot, &self.dot_plot, false),
+        ];
+        let cards = pictures.into_iter().filter_map(|(title, note, picture, is_symmetric)| {
+            Some(card(title, note, &draw(title, picture.as_ref()?, is_symmetric)))
+        });
+        cards.collect()
     }
 
     fn list(&self) -> String {

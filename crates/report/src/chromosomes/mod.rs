@@ -1,11 +1,13 @@
 //! The chromosomes that Hi-C or a relative has given, as they appear in `run.json`, the log and the report.
 
 mod cards;
+mod picture;
 mod scaffolding;
 
 use serde::{Deserialize, Serialize};
 use thresh_rules::chromosomes::contacts::PairCounts;
 use thresh_rules::chromosomes::figures::{Figures, Listed};
+use thresh_rules::chromosomes::picture::Picture;
 use thresh_rules::chromosomes::scaffolds::{Evidence, Totals};
 
 pub use self::scaffolding::Scaffolding;
@@ -31,6 +33,10 @@ pub struct Chromosomes {
     pub totals: Totals,
     /// The long scaffolds, in the order of the file.
     pub longest: Vec<Listed>,
+    #[serde(skip)]
+    contact_map: Option<Picture>,
+    #[serde(skip)]
+    dot_plot: Option<Picture>,
 }
 
 /// A library of Hi-C.
@@ -60,12 +66,22 @@ impl Chromosomes {
     /// Takes the figures, the files of each library, and the path of any relative.
     pub fn new(figures: Figures, files: Vec<Vec<String>>, relative: Option<String>) -> Self {
         let placed_bases = figures.placed_bases();
-        let Figures { ordered_by, contig_bases, libraries, contacts, kinship, totals, chromosomes: longest } = figures;
+        let Figures {
+            ordered_by,
+            contig_bases,
+            libraries,
+            contacts,
+            kinship,
+            totals,
+            chromosomes: longest,
+            contact_map,
+            dot_plot,
+        } = figures;
         let library = |(files, counts): (_, PairCounts)| HiCLibrary { files, used: counts.verdict().is_ok(), counts };
         let hic = files.into_iter().zip(libraries).map(library).collect();
         let relative =
             relative.zip(kinship).map(|(path, it)| Relative { path, used: it.is_close(), shared_kmers: it.shared() });
-        Self { ordered_by, hic, contacts, relative, contig_bases, placed_bases, totals, longest }
+        Self { ordered_by, hic, contacts, relative, contig_bases, placed_bases, totals, longest, contact_map, dot_plot }
     }
 
     pub(crate) fn placed_share(&self) -> f64 {

@@ -70,9 +70,9 @@ impl Ligation {
         self.0.map(Hit::centre)
     }
 
-    /// Whether each mate lies on the other strand.
-    pub fn strands(self) -> [bool; 2] {
-        self.0.map(|hit| hit.0 & 1 == 1)
+    /// The same as sites, which are reversed if their mates lie on the other strand.
+    pub fn sites(self) -> [Site; 2] {
+        self.0.map(|hit| Site(hit.centre() << 1 | hit.0 & 1))
     }
 }
 

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::contacts::PairCounts;
+use super::picture::Picture;
 use super::pieces::Depth;
 use super::relative::Kinship;
 use super::scaffolds::{Evidence, Section, Totals, Writer};
 use crate::warning::{Code, Warning};
 
 /// No more scaffolds than this are listed.
-const MOST_LISTED: usize = 200;
+pub(super) const MOST_LISTED: usize = 200;
 /// A scaffold is listed, and is taken for a chromosome or an arm, if the longest is less than so many times as long.
 const LONGEST_RATIO: u64 = 20;
 /// Contacts are not used if there are fewer for each megabase.
@@ -34,6 +35,10 @@ pub struct Figures {
     pub totals: Totals,
     /// The long scaffolds, in the order of the file.
     pub chromosomes: Vec<Listed>,
+    /// It is drawn if Hi-C has ordered the contigs.
+    pub contact_map: Option<Picture>,
+    /// It is drawn if a relative has been used.
+    pub dot_plot: Option<Picture>,
 }
 
 /// A long scaffold.

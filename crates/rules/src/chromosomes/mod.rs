@@ -15,12 +15,14 @@
 //! Each contig goes where most of the seeds lie that both it and the [`relative`] have once. If Hi-C has built the chromosomes, that
 //! only names and turns them.
 //!
-//! [`scaffolds`] defines the files, and [`figures`] what is reported.
+//! [`scaffolds`] and [`pairs_file`] define the files, and [`figures`] and [`picture`] what is reported.
 
 pub mod contacts;
 mod decay;
 pub mod figures;
 pub mod order;
+pub mod pairs_file;
+pub mod picture;
 pub mod pieces;
 pub mod regions;
 pub mod relative;

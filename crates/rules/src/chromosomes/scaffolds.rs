@@ -281,7 +281,7 @@ impl Writer {
         String::from_utf8_lossy(&name).into_owned()
     }
 
-    fn write_name(&self, out: &mut Vec<u8>, scaffold: u64) {
+    pub(super) fn write_name(&self, out: &mut Vec<u8>, scaffold: u64) {
         match self.named.get(&scaffold) {
             Some(name) => out.extend_from_slice(name.as_bytes()),
             None => self.numbered.write(out, b"", scaffold),

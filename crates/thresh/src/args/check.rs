@@ -54,7 +54,7 @@ impl Check {
             cluster,
             ..
         } = job;
-        if !evidence.hic.is_empty() || evidence.relative.is_some() {
+        if evidence.is_given() {
             let Ok([assembly]) = <[_; 1]>::try_from(assembly) else {
                 bail!("`scaffold` takes one --assembly; give that")
             };

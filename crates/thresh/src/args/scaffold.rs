@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueHint};
-use thresh_cluster::Task;
+use thresh_cluster::{OrderSpec, Task};
 
 use super::values::{MinCount, parse_prefix, parse_two_files};
 use super::{Assembly, Cluster, Files, Job, evaluation};
@@ -21,6 +21,24 @@ pub struct Evidence {
     /// A related genome, along whose chromosomes the contigs are ordered. With --hic, it only names and turns them
     #[arg(long, value_name = "FASTA", value_hint = ValueHint::FilePath)]
     pub relative: Option<PathBuf>,
+
+    // It gives what a curator's tools need. It is off because the file takes about 40 bytes for each contact, or 5 GB for a
+    // wheat. Turn it on to look at the map more closely than the report allows. See journal/chromosomes.md.
+    /// Also write contacts.pairs, with the contacts of --hic on the scaffolds, for pairtools or cooler
+    #[arg(long, requires = "hic")]
+    pub contacts: bool,
+}
+
+impl Evidence {
+    /// Whether there is any.
+    pub fn is_given(&self) -> bool {
+        !self.hic.is_empty() || self.relative.is_some()
+    }
+
+    fn spec(&self, cluster: &Cluster, contigs: Option<&PathBuf>) -> Result<OrderSpec> {
+        let genomes = evaluation::spec(cluster, contigs.into_iter().chain(&self.relative))?;
+        Ok(OrderSpec { genomes, has_hic: !self.hic.is_empty(), writes_contacts: self.contacts })
+    }
 }
 
 #[derive(Args)]
@@ -60,8 +78,7 @@ impl Scaffold {
     pub fn into_job(self) -> Result<Job> {
         let Self { assembly, evidence, out, prefix, force, cluster } = self;
         ensure!(cluster.stream.is_empty(), "Hi-C is given as files; leave out --stream");
-        let genomes = evaluation::spec(&cluster, [&assembly].into_iter().chain(&evidence.relative))?;
-        let task = Task::Scaffold { genomes, has_hic: !evidence.hic.is_empty() };
+        let task = Task::Scaffold(evidence.spec(&cluster, Some(&assembly))?);
         let counting = Assembly::counting(Files::default(), out, None, MinCount(None), force);
         let assembly = Assembly { evidence, prefix, unitigs: false, is_counting: false, ..counting };
         Job::without_contigs(task, assembly, cluster)
@@ -69,9 +86,11 @@ impl Scaffold {
 }
 
 impl Job {
-    /// Completes the job of `thresh assemble`, whose task depends on whether it has a relative.
+    /// Completes the job of `thresh assemble`, whose task depends on its evidence.
     pub fn of_assembly(self) -> Result<Self> {
-        let Some(relative) = &self.assembly.evidence.relative else { return Ok(self) };
-        Ok(Self { task: Task::AssembleAlong(evaluation::spec(&self.cluster, [relative])?), ..self })
+        match &self.assembly.evidence {
+            Evidence { relative: None, contacts: false, .. } => Ok(self),
+            evidence => Ok(Self { task: Task::AssembleAlong(evidence.spec(&self.cluster, None)?), ..self }),
+        }
     }
 }

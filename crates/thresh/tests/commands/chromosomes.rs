@@ -85,6 +85,22 @@ fn an_assembly_gets_the_chromosomes_of_the_reference_and_keeps_its_contigs() {
 }
 
 #[test]
+fn hifi_reads_and_hic_become_chromosomes_in_one_command() {
+    let sandbox = Sandbox::new();
+    simulate(&sandbox, "reads", "--genome-size 1500k --coverage 0 --long-reads hifi --long-coverage 12 --hic 25");
+    sandbox.run(&format!("reference -t 4 -o expected reads/long.fq {HIC} --contacts"));
+    sandbox.run(&format!("assemble -t 4 --nodes 3 -o out reads/long.fq {HIC} --contacts"));
+    assert!(sandbox.read("out/contacts.pairs") == sandbox.read("expected/contacts.pairs"));
+    assert!(sandbox.read("out/report.html").contains("Contact map"));
+    sandbox.run(&format!("check -o out reads/long.fq {HIC} --contacts"));
+    assert!(sandbox.fail(&format!("check -o out reads/long.fq {HIC}")).contains("contacts"));
+    sandbox.assert_same("out", "expected", HIC);
+    assert_same_scaffolds(&sandbox, "out", "expected");
+    let run = sandbox.json("out/run.json");
+    assert!(run["hifi"].is_object() && run["chromosomes"]["ordered_by"] == "hic", "{run}");
+}
+
+#[test]
 fn any_contigs_become_the_true_chromosomes_within_the_least_memory() {
     let sandbox = Sandbox::new();
     simulate(&sandbox, "reads", "--genome-size 12M --coverage 0 --hic 15");

@@ -2,7 +2,7 @@
 
 use thresh_chromosomes::Scaffolds;
 use thresh_exchange::{Result, Team};
-use thresh_files::out::{AGP, DOUBTS, SCAFFOLDS, SIZES};
+use thresh_files::out::{AGP, CONTACTS, DOUBTS, SCAFFOLDS, SIZES};
 use thresh_graph::Text;
 use thresh_report::{Chromosomes, Scaffolding};
 use thresh_rules::warning::Warning;
@@ -23,7 +23,8 @@ pub(in crate::job) struct Ordered {
 
 /// This member's range of each file of some scaffolds, with its name.
 pub(super) fn texts<'a>(team: &Team, scaffolds: &'a Scaffolds) -> Result<Vec<(&'static str, Text<'a>)>> {
-    Ok([SCAFFOLDS, AGP, DOUBTS].into_iter().zip(scaffolds.texts(team)?).collect())
+    let contacts = scaffolds.contacts(team)?.map(|text| (CONTACTS, text));
+    Ok([SCAFFOLDS, AGP, DOUBTS].into_iter().zip(scaffolds.texts(team)?).chain(contacts).collect())
 }
 
 impl Publisher<'_> {
