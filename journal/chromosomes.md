@@ -1,1 +1,107 @@
-# Chromosomes
+# Chromosomes, by Hi-C or by a relative
+
+## The problem
+
+thresh ended at contigs. Mapping 10x of Hi-C to a wheat takes BWA 180 to 420 CPU hours, by scaling from 48 and 120 Mb, and YaHS refuses over 45,000 contigs.
+A prototype on one thread placed reads by unique k-mers for a hundredth of that, and ordered 16 Gb in 612 CPU s and 4.6 GB. It had floating-point weights, held all contacts
+in one memory, and never cut a contig. On its own simulator it put 99% of the genome in order, and on an independent one 74%.
+
+The stages had to run on 64 hosts of 4 GB, for 300,000 to 5 million contigs and 130 million contacts, and give the bytes of the reference.
+
+A score below is three percentages of the genome, by the yardstick's scorer: in the right chromosome / also in order and oriented / in a wrong one. Each is one run.
+
+## Placing: one join, and no index
+
+The prototype looked up every fourth 41-mer of a read, and then compared 70 bases with the contig. On a team that is 27 questions for each read, and a second round for the bases.
+One longer seed does both jobs: 63 bases for reads of 150, of which about four are asked, 15 or more bases apart. The contigs' seeds and the reads' go to the same buckets in one step.
+No index is kept, since nothing asks twice. That finds as many contacts as the prototype, 419,000 for 440,000 on one sample and 707,000 for 675,000 on a more repetitive one.
+
+A k-mer is a seed by two parities of the bases that lie mirrored around its middle, which are the same on both strands. So 32 places are tested by eight loads, and only seeds are hashed.
+
+| Seeds, on contigs of pairs | Contacts | Score |
+|---|---|---|
+| 63 bases, one in 8, 15 apart (chosen) | 708,000 | 85.4/69.4/0.1 |
+| 51 bases | 788,000 | 75.0/61.6/9.7, by one fusion; 85.4/69.8/0.2 without it |
+| 79 bases | 559,000 | 84.9/65.8/0.1 |
+| One in 4, which doubles the contigs' seeds | 773,000 | 86.2/70.7/0.1 |
+| 6 apart, which doubles the questions | 760,000 | 86.1/70.3/0.2 |
+| 28 apart | 643,000 | 80.6/64.2/0.1 |
+
+## Ordering in regions
+
+Three designs were weighed, and only the last was built.
+
+- **The whole layout on every node,** with each move as a collective step. That is 60 MB on each node for 5 million contigs, outside the pool, and hundreds of steps.
+- **Each chromosome on one node.** It needs the chromosomes first, leaves 43 of 64 hosts idle, and the prototype took 110 s for one of short contigs.
+- **One solver for a bounded problem, used at two levels.** Regions of a million contact ends (60 Mb) are grown by passing labels along the contacts for five steps. They need not be
+  stretches: each is eight or more scattered ones. A rough order of those, and of their scaffolds on one node, gives true stretches, which are then ordered from scratch.
+
+Three chromosomes of 630 to 870 Mb, as positions alone, with 17 million contacts. The backbone's sample was cut to 600,000, which is as thin as at 16 Gb.
+The prototype's figures are from other seeds of the same generator.
+
+| Contigs | Score | Whole | CPU s | The prototype |
+|---|---|---|---|---|
+| Of long reads | 99.7/99.5/0 | 3 of 3 | 39 | 99.3/99.1/0, 73 s |
+| Of pairs | 91.3/71.0/0 | 3 of 3 | 188 | 86/61/0, 325 s |
+
+Lengths are counted in contact ends, bin by bin of 1 kb, where the prototype stretched each contig evenly. Gains are integers, from the bits of a float.
+
+## Telomeres, and weak joins
+
+The port of the prototype (`d7b98c52`) had its flaw on the second generator, and showed the cause. The chromosomes were right, but **rotated**: joined at their telomeres, and open at an array.
+A true join across 400 kb that holds no read has a quarter of the usual gain. The two telomeres of a folded chromosome have half, and those of two chromosomes up to 0.28 in a genome of six.
+Small genomes are the hard case here, since contacts by chance fall with the genome's size.
+
+The trials used 16 cases: contigs of pairs and of 5x long reads, with Hi-C of both generators, at 3x to 10x, with three enzymes and decays. The first rows had 8 of them.
+
+| Trial | Mean score | What it showed |
+|---|---|---|
+| The port, 8 cases | 89.0/80.1/0.6 | Breaks at arrays, and rotations |
+| Accept a weak join if its *wings* exceed the background | 83/75/6 | **Fusions.** Wings that stand out are so short that they lie within the telomeres' ridge, and a subgenome's chromosomes touch 1.5 times as often |
+| Rank by wings, and accept by the third best partner | 90.7/82.3/1.0; on 16, 81.9/74.8/1.9 | A telomere touches all others alike |
+| Also refuse empty wings | 83.1/75.9/0.7 | |
+| Windows three times as wide | 79/68/4 | The arms mingle. Wide windows help only to cross gaps |
+| A lower bar for all joins | 85.3/77.0/2.2 | It helps short contigs, but they then bridge two telomeres |
+| That, and a last review among long stretches only | 79.2/72.6/0.5 | Too many true joins are refused, since short neighbours count as rivals |
+| Strong joins pass with a smaller margin, and refused ones block no other | 86.1/78.3/0.8 | |
+| Move short leftovers back after the review | Wrong rose from 0.7 to 2.4 | Not kept |
+| Join once more in a window three times as wide | 84.0/76.3/3.4 | One case gained 6, and one fused. Not kept |
+| Size the wings before cutting, join the better first, and one weak join for each short stretch in a pass | 86.2/79.1/0.5 | Kept. No fusion in the 16 |
+
+Three fresh samples then showed that this was fitted too closely. With 15 chromosomes of 3 Mb, contigs of pairs had only 46% and 66% in order, since a window of 550 kb mingles the arms.
+Moving blocks in at most a twelfth of a scaffold, and reviewing in a narrower window first, gave 63% and 77%. So the figures of those samples in the benchmarks are no longer of unseen ones either.
+
+| The final rules, on the yardstick's samples | Contigs with 5x HiFi | The prototype | Contigs of pairs | The prototype |
+|---|---|---|---|---|
+| 48 Mb in 6 chromosomes | 99.8/99.7/0 | 99.7/99.7/0 | 91.8/81.7/0.2 | 66.9/60.2/0.2 |
+| 90 Mb in 9, with deep repeats | 99.6/99.5/0 | 97.5/97.5/0 | 85.3/67.6/0.1 | 72.9/58.5/1.9 |
+
+**Real reads.** The 50,000 yeast pairs of `mirnylab/distiller-test-data` give 13,800 contacts on the genome in pieces of 100 kb. They gave 83/83/12.5, with five joins between chromosomes.
+True and false weak joins there both have a quarter to a third of the usual gain, from about 20 contacts.
+
+| Trial | Yeast | The 16 cases |
+|---|---|---|
+| No weak join unless its wings can be judged | 71/71/2.7 | 80.6/73.8/0.5 |
+| Or unless it has 25 contacts | 71/71/2.7 | 83.6/76.9/0.7 |
+| No weak join below 1,500 contacts for each Mb, where the user is warned too (kept) | 78/78/2.7 | As before |
+
+Two false joins remain on yeast, each of a chromosome's last 40 to 300 kb to another's telomere. So the aim of no fused chromosomes there is missed.
+
+A wrong guess cost the first try: that the wings alone tell a join from telomeres. They only choose where a circle is opened.
+
+**What is left.** The margin over the rival is a trade. At 1.7 one run in about 20 on contigs of pairs fused two chromosomes. At 2.1 the mean fell to 84.0/77.0, and at 2.5 to 79.8/73.7.
+Such a join is listed in `doubts.tsv` if it has under half of the usual gain. One case stays bad, at 23/18/4: contigs of pairs of a heterozygous hexaploid, with HindIII, a slow decay and strong domains.
+A fit of the fold itself, as a part of the likelihood, would replace all these thresholds.
+
+## What it will cost at full size
+
+This is scaled from 48 Mb on four nodes, and has not been measured. Placing sends about 150 GB, and ordering under 100. With the regions that is about 5,000 CPU s, or 20 to 30 s on 256 cores.
+But **one node reads each FASTA file,** at about 350 MB/s on a busy machine, which is 45 s for a relative of 16 Gb. Slices of a plain file, or reading it during the assembly, would remove that.
+Nothing of these stages is saved, so a fault repeats them. The contacts, 2 GB, would be the thing to save.
+
+## The files
+
+The bases go from the contigs' pages straight to the megabase of `scaffolds.fa` that has them, so no scaffold is ever held, and `Sequences` is not used. It could not have kept the letters
+of a foreign assembly, nor a part of a contig. Unplaced contigs keep their order, which saves a sort.
+
+`--contacts` is off because the file has about 40 bytes for each contact. `pairtools stats` and `sort` and `cooler cload pairs` accept it, and `ragtag.py agpcheck` the AGP.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contacts::PairCounts;
 use super::picture::Picture;
-use super::pieces::Depth;
+use super::pieces::{AMPLE_CONTACTS_PER_MB, Depth};
 use super::relative::Kinship;
 use super::scaffolds::{Evidence, Section, Totals, Writer};
 use crate::warning::{Code, Warning};
@@ -15,8 +15,6 @@ pub(super) const MOST_LISTED: usize = 200;
 const LONGEST_RATIO: u64 = 20;
 /// Contacts are not used if there are fewer for each megabase.
 const LEAST_CONTACTS_PER_MB: u64 = 100;
-/// With fewer than this, chromosomes are likely to be in several scaffolds.
-const AMPLE_CONTACTS_PER_MB: u64 = 1500;
 
 /// What the evidence has shown and done.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -59,13 +57,9 @@ impl Figures {
         Depth { bases: self.contig_bases, ends: 2 * self.contacts }
     }
 
-    fn contacts_per_mb(&self) -> u64 {
-        self.depth().ends_in(500_000)
-    }
-
     /// Whether the contacts are enough to be used.
     pub fn has_contacts(&self) -> bool {
-        self.contacts_per_mb() >= LEAST_CONTACTS_PER_MB
+        self.depth().contacts_per_mb() >= LEAST_CONTACTS_PER_MB
     }
 
     /// Chooses the evidence, once the contacts and the kinship are known. A relative does not stand in for Hi-C that has failed,
@@ -103,10 +97,10 @@ impl Figures {
                     .saying(format!("the Hi-C library {name} is not used, since {}", counts.verdict().err()?)),
             )
         });
-        let (mut warnings, per_mb) = (Vec::from_iter(unused), self.contacts_per_mb());
+        let (mut warnings, per_mb) = (Vec::from_iter(unused), self.depth().contacts_per_mb());
         if warnings.len() < self.libraries.len() && per_mb < AMPLE_CONTACTS_PER_MB {
             let outcome = match self.has_contacts() {
-                true => "so chromosomes may be in several scaffolds, and short contigs in none",
+                true => "so chromosomes may be broken or joined end to end",
                 false => "which are too few to build chromosomes",
             };
             warnings.push(Code::FewContacts.saying(format!(

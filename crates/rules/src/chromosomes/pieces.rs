@@ -17,6 +17,8 @@ const FLANK_ENDS: u64 = 2000;
 /// It is cut if those are less than this share of the expected ones, and at least so many are expected.
 const CUT_RATIO: f64 = 0.12;
 const LEAST_EXPECTED: f64 = 12.0;
+/// With fewer contacts than this for each megabase, weak joins cannot be told from telomeres.
+pub(super) const AMPLE_CONTACTS_PER_MB: u64 = 1500;
 /// A piece with this many times its share of the ends is a collapsed repeat or an organelle, and stays unplaced.
 const MOST_ENDS_RATIO: u64 = 5;
 /// Fewer ends than this may be so dense by chance.
@@ -35,6 +37,14 @@ impl Depth {
     /// The ends that so many bases have on average.
     pub fn ends_in(self, bases: u64) -> u64 {
         (u128::from(bases) * u128::from(self.ends) / u128::from(self.bases.max(1))) as u64
+    }
+
+    pub(super) fn contacts_per_mb(self) -> u64 {
+        self.ends_in(500_000)
+    }
+
+    pub(super) fn is_ample(self) -> bool {
+        self.contacts_per_mb() >= AMPLE_CONTACTS_PER_MB
     }
 
     /// The bins on either side of a place whose contacts with each other show whether the contig is right there.

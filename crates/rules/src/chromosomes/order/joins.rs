@@ -1,39 +1,67 @@
-//! Cuts scaffolds at their weak joins, and joins the ends that prefer each other.
+//! Cuts scaffolds at their weak joins, and joins the [ends](super::ends) that prefer each other.
 
-use super::layout::{Layout, reverse};
+use std::collections::BTreeMap;
+
+use super::ends::{Pass, Way};
+use super::layout::{Layout, Scaffold, reverse};
 use crate::chromosomes::decay::{Decay, Window};
 use crate::ends::UnitigEnd as End;
 
-/// Two ends with fewer contacts are not joined.
-const LEAST_CONTACTS: u32 = 4;
 /// An end is joined only to a partner that is nearly as good as its best.
 const NEARLY_BEST: f64 = 0.9;
 /// Joining is repeated at most so often within one window.
 const MOST_PASSES: usize = 12;
-
-/// Two ends that may be joined, and how well their contacts fit that.
-struct Candidate {
-    score: f64,
-    ends: [End; 2],
-}
-
-/// The gain and the number of the contacts between each end of one scaffold and each end of another.
-type Between = [(i64, u32); 4];
+/// A join with less than this share of the gain of a true one is reviewed. A pass makes only one such join to a short scaffold, so that
+/// the next judges the other by the long one that has resulted.
+const FIRM_RATIO: f64 = 0.6;
+/// A review first makes the joins with this score in a narrower window, which a chromosome's other arm disturbs less.
+const NARROW_SCORE: f64 = 0.15;
+/// It then makes those with this one. The rivals of the rest are then mostly telomeres.
+const FIRST_SCORE: f64 = 0.35;
 
 impl Layout<'_> {
-    /// Cuts all doubtful joins, and joins scaffolds of at least `least` for as long as that achieves much. A true join that was cut is made again.
-    pub(super) fn rejoin(&mut self, width: i64, least: i64) {
-        let (decay, mut joins) = (self.decay(), 0);
-        self.cut_weak_joins(self.window(width), &decay);
+    /// Cuts all doubtful joins, and joins scaffolds of at least `least_len` for as long as that achieves much. A true join that was
+    /// cut is made again.
+    pub(super) fn rejoin(&mut self, width: i64, least_len: i64) {
+        let (decay, typical_len, mut joins) = (&self.decay(), self.n50(), 0);
+        self.cut_weak_joins(self.window(width), decay);
         // Long scaffolds go first, in narrower windows, where a weak but true join stands out from the contacts of telomeres.
-        for (width, least) in [(width / 6, width / 2), (width * 2 / 5, width / 2), (width, least)] {
+        for (width, least_len) in [(width / 6, width / 2), (width * 2 / 5, width / 2), (width, least_len)] {
             for _ in 0..MOST_PASSES {
-                let more = self.join(self.window(width), least, &decay);
+                let more = self.join(Pass { window: self.window(width), decay, least_len, typical_len }, 0.0);
                 joins += more;
                 if more * 200 <= joins {
                     break;
                 }
             }
+        }
+    }
+
+    /// Cuts long scaffolds into long ones at their weakest joins, and joins only long ones again. So two chromosomes do not stay
+    /// fused through a short scaffold that has touched the telomeres of both.
+    pub(super) fn review(&mut self, window: Window) {
+        let (decay, least_len, mut runs) = (&self.decay(), (window.width / 2).max(1), Vec::new());
+        let pass = Pass { window, decay, least_len, typical_len: self.n50() };
+        for (number, scaffold @ Scaffold { parts, starts }) in self.scaffolds.iter().enumerate() {
+            let strengths = self.strengths(number, window);
+            let rated = (1..parts.len()).map(|rank| {
+                let expected = self.expected(decay, [starts[rank], scaffold.len() - starts[rank]], window);
+                (strengths[rank] as f64 / expected.gain.max(1.0), rank)
+            });
+            let mut weak = Vec::from_iter(rated.filter(|it| it.0 < FIRM_RATIO));
+            weak.sort_by(|one, other| one.0.total_cmp(&other.0));
+            let mut cuts = BTreeMap::from([(0, 0), (scaffold.len(), parts.len())]);
+            for (_, rank) in weak {
+                if cuts.range(starts[rank] - least_len + 1..starts[rank] + least_len).next().is_none() {
+                    cuts.insert(starts[rank], rank);
+                }
+            }
+            runs.extend(Vec::from_iter(cuts.into_values()).windows(2).map(|two| parts[two[0]..two[1]].to_vec()));
+        }
+        self.settle(runs);
+        let narrow = Pass { window: self.window(window.width / 3), ..pass };
+        for (pass, least_score) in [(narrow, NARROW_SCORE), (pass, FIRST_SCORE), (pass, 0.0)] {
+            _ = (0..MOST_PASSES).find(|_| self.join(pass, least_score) == 0);
         }
     }
 
@@ -47,7 +75,7 @@ impl Layout<'_> {
                 // Between long sides, a join that is merely doubtful is cut too, so that it has to compete with others.
                 let caution = if shorter > window.width { 2.0 } else { 0.75 };
                 shorter > self.nearest() as i64
-                    && (strengths[rank] as f64) < caution * self.expected(decay, sides, window).least
+                    && (strengths[rank] as f64) < caution * self.expected(decay, sides, window).least()
             };
             let mut first = 0;
             for rank in (1..scaffold.parts.len()).filter(|&rank| is_weak(rank)).chain([scaffold.parts.len()]) {
@@ -57,17 +85,23 @@ impl Layout<'_> {
         self.settle(runs);
     }
 
-    /// Gives the number of joins.
-    fn join(&mut self, window: Window, least: i64, decay: &Decay) -> usize {
-        let (mut candidates, best) = self.candidates(window, least, decay);
+    /// Makes joins with a better score than the least, and gives their number.
+    fn join(&mut self, pass: Pass, least_score: f64) -> usize {
+        let (mut candidates, best) = self.candidates(pass);
         candidates.sort_unstable_by(|one, other| other.score.total_cmp(&one.score).then(one.ends.cmp(&other.ends)));
         let all_ends = || (0..self.scaffolds.len() as u64).flat_map(End::both);
         let index = |end: End| end.number() as usize;
         // Each open end knows the other end of its chain, so that no circle is closed.
         let (mut partners, mut far_ends) = (vec![None; best.len()], Vec::from_iter(all_ends().map(End::opposite)));
-        for Candidate { score, ends: ends @ [one, other] } in candidates {
+        for Way { score, ends: ends @ [one, other] } in candidates.into_iter().take_while(|it| it.score > least_score) {
             let is_free = |&end: &End| partners[index(end)].is_none() && score >= NEARLY_BEST * best[index(end)];
-            if ends.iter().all(is_free) && far_ends[index(one)] != other {
+            let is_bridge = |(end, len): (End, i64)| {
+                score < FIRM_RATIO && len < 2 * pass.window.width && partners[index(end.opposite())].is_some()
+            };
+            if ends.iter().all(is_free)
+                && !ends.into_iter().zip(self.lens_of(ends)).any(is_bridge)
+                && far_ends[index(one)] != other
+            {
                 let [first, last] = ends.map(|end| far_ends[index(end)]);
                 (partners[index(one)], partners[index(other)]) = (Some(other), Some(one));
                 (far_ends[index(first)], far_ends[index(last)]) = (last, first);
@@ -88,58 +122,4 @@ impl Layout<'_> {
         }));
         old.len() - chains
     }
-
-    /// Also gives the best score of each end.
-    fn candidates(&self, window: Window, least: i64, decay: &Decay) -> (Vec<Candidate>, Vec<f64>) {
-        let lens = Vec::from_iter(self.scaffolds.iter().map(|it| it.len()));
-        let (mut candidates, mut best) = (Vec::new(), vec![0.0_f64; 2 * lens.len()]);
-        let (mut sums, mut met) = (vec![Between::default(); lens.len()], Vec::new());
-        for (own, scaffold) in self.scaffolds.iter().enumerate().filter(|it| it.1.len() >= least) {
-            let is_outer =
-                |rank: usize| scaffold.starts[rank].min(lens[own] - scaffold.starts[rank + 1]) < window.width;
-            let outer = scaffold.parts.iter().enumerate().filter(|it| is_outer(it.0));
-            for (here, spot, there) in outer.flat_map(|(_, &part)| self.contacts_of(part)) {
-                let other = spot.scaffold as usize;
-                if other <= own || lens[other] < least {
-                    continue;
-                }
-                let depths = [[here, lens[own] - here], [there, lens[other] - there]];
-                if depths[0][0].min(depths[0][1]) + depths[1][0].min(depths[1][1]) >= window.width {
-                    continue;
-                }
-                if sums[other] == Between::default() {
-                    met.push(other);
-                }
-                for (sides, sum) in sums[other].iter_mut().enumerate() {
-                    let distance = depths[0][sides / 2] + depths[1][sides % 2];
-                    *sum = (sum.0 + window.gain(distance), sum.1 + u32::from(distance < window.width));
-                }
-            }
-            for (other, between) in met.drain(..).map(|other| (other, std::mem::take(&mut sums[other]))) {
-                if between.iter().all(|it| it.1 < LEAST_CONTACTS) {
-                    continue;
-                }
-                let expected = self.expected(decay, [lens[own], lens[other]], window);
-                let ways = [0, 1, 2, 3].map(|sides| Candidate {
-                    score: score(between[sides], expected.gain),
-                    ends: [End::both(own as u64)[sides / 2], End::both(other as u64)[sides % 2]],
-                });
-                for (score, end) in ways.iter().flat_map(|way| way.ends.map(|end| (way.score, end.number() as usize))) {
-                    best[end] = best[end].max(score);
-                }
-                let top = ways.into_iter().max_by(|one, other| one.score.total_cmp(&other.score));
-                candidates.extend(top.filter(|top| top.score * expected.gain >= expected.least));
-            }
-        }
-        (candidates, best)
-    }
-}
-
-/// The gain as a share of the expected one. It is lowered if it rests on few contacts, and hardly rises beyond three.
-fn score((gain, contacts): (i64, u32), expected: f64) -> f64 {
-    if contacts < LEAST_CONTACTS || expected <= 0.0 {
-        return 0.0;
-    }
-    let ratio = gain as f64 / expected;
-    ratio.min(3.0 + ratio / 100.0) * (1.0 - 1.5 / f64::from(contacts).sqrt())
 }

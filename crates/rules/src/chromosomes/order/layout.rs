@@ -9,7 +9,7 @@ use crate::chromosomes::decay::{BIT, Decay, Distances, Window};
 /// A part is on the right strand beyond doubt if turning it would lose so many bits.
 const SURE_BITS: i64 = 6;
 /// A join is weak if it has less than this share of the expected gain.
-const WEAK_RATIO: f64 = 0.4;
+const WEAK_RATIO: f64 = 0.5;
 
 /// A part, or a block of parts, on one strand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +123,14 @@ impl<'a> Layout<'a> {
             let other = &self.spots[link.other as usize];
             (own.at(link.here), other, other.at(link.there))
         })
+    }
+
+    /// The same for a stretch of a scaffold.
+    pub fn contacts_within(&self, number: usize, places: Range<i64>) -> impl Iterator<Item = (i64, &Spot, i64)> {
+        let Scaffold { parts, starts } = &self.scaffolds[number];
+        let first = starts[1..].partition_point(|&end| end <= places.start);
+        let end = starts[..parts.len()].partition_point(|&start| start < places.end);
+        parts[first..end].iter().flat_map(|&part| self.contacts_of(part)).filter(move |it| places.contains(&it.0))
     }
 
     /// The length of the scaffold in which the middle of all lies, if they are sorted by length.

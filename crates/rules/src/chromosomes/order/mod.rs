@@ -9,12 +9,14 @@
 //! 3. It reverses and swaps neighbouring blocks (`turns`).
 //!
 //! The number of chromosomes is not needed: a join is made only if it has a fair share of the contacts of a true one, on
-//! top of what the ends of two chromosomes may have.
+//! top of what the ends of two chromosomes may have (`ends`). Last, all weak joins between long stretches are reviewed.
 
+mod ends;
 mod joins;
 mod layout;
 mod moves;
 mod turns;
+mod wings;
 
 use std::ops::Range;
 
@@ -37,12 +39,15 @@ const FIRST_WINDOW_ENDS: f64 = 3000.0;
 /// The window grows no further once it is so many times as wide, and so many rounds are then left.
 const MOST_GROWTH: i64 = 8;
 const LAST_ROUNDS: usize = 3;
+/// Blocks move in a window of at most one part in so many of a typical scaffold, or the two arms of a short chromosome would mingle.
+const SCAFFOLD_PARTS: i64 = 12;
 /// A scaffold with fewer ends is not joined to others, but waits to be moved into one.
 const LEAST_JOINED_ENDS: f64 = 100.0;
-/// A join needs this share of the gain of a true one, on top of what telomeres may have.
+/// A join needs this share of the gain of a true one, on top of so many times what it would have if all contacts were random.
 const LEAST_RATIO: f64 = 0.15;
-/// Those may touch so many times as often as they would if all contacts were random.
-const TELOMERE_RATIO: f64 = 2.0;
+const JOIN_OVER_CHANCE: f64 = 1.3;
+/// Contacts at the window's width must be so many times as frequent as by chance. In a wider one, the two arms of a chromosome mingle.
+const WINDOW_OVER_CHANCE: f64 = 2.0;
 
 /// What is known of all contacts, of which one problem has some.
 #[derive(Clone, Copy)]
@@ -115,13 +120,14 @@ pub fn order(parts: &[Range<u64>], contacts: Vec<Contact>, setting: Setting) -> 
         layout.rejoin(width, least);
         decay = layout.decay();
         let longest = layout.n50();
+        let widest = width.min(first_width.max(longest / SCAFFOLD_PARTS));
         let sizes = std::iter::successors(Some(longest / 2), |size| Some(size / 3));
         for size in sizes.take_while(|&size| size > typical * 3 / 2 && !setting.is_rough && (setting.goes_on)()) {
-            let window = layout.window(width.min(first_width.max(4 * size)));
+            let window = layout.window(widest.min(first_width.max(4 * size)));
             layout.move_blocks(size, window, &decay);
             layout.turn_blocks(size, window);
         }
-        let window = layout.window(width.min(4 * first_width));
+        let window = layout.window(widest.min(4 * first_width));
         layout.move_blocks(0, window, &decay);
         if !setting.is_rough {
             layout.turn_blocks(0, window);
@@ -132,7 +138,9 @@ pub fn order(parts: &[Range<u64>], contacts: Vec<Contact>, setting: Setting) -> 
         }
     }
     layout.rejoin(width, least);
-    let window = layout.window(width.min(4 * first_width));
+    width = width.min(4 * first_width);
+    let window = layout.window(width.min(first_width.max(layout.n50() / SCAFFOLD_PARTS)));
+    layout.review(layout.window(width));
     if !setting.is_rough {
         layout.turn_blocks(0, window);
     }
@@ -148,25 +156,35 @@ impl Layout<'_> {
         Window::new(width.max(1), self.nearest() as i64)
     }
 
-    /// The rate of contacts that the ends of two chromosomes may have, since telomeres attract each other. If all contacts were
-    /// random, the rate would be one in the number of ends.
-    fn telomere_rate(&self) -> f64 {
-        TELOMERE_RATIO * self.setting.sampled / self.setting.depth.ends as f64
+    /// The rate that contacts would have if all were random.
+    fn chance(&self) -> f64 {
+        self.setting.sampled / self.setting.depth.ends as f64
     }
 
     fn stands_out(&self, decay: &Decay, distance: i64) -> bool {
-        decay.at(distance) > self.telomere_rate()
+        decay.at(distance) > WINDOW_OVER_CHANCE * self.chance()
     }
 
-    /// The gain of a true join between sequences of these lengths, and the least for which one is made.
     fn expected(&self, decay: &Decay, lens: [i64; 2], window: Window) -> Expected {
         let [gain, at_rate_of_one] = decay.across(lens, window);
-        Expected { gain, least: LEAST_RATIO * gain + self.telomere_rate() * at_rate_of_one }
+        Expected { gain, by_chance: self.chance() * at_rate_of_one }
     }
 }
 
+/// The gain of a true join between two sequences, and what they would have by chance.
 #[derive(Clone, Copy)]
 struct Expected {
     gain: f64,
-    least: f64,
+    by_chance: f64,
+}
+
+impl Expected {
+    /// The least gain for which a join is usually made.
+    fn least(self) -> f64 {
+        self.least_over(JOIN_OVER_CHANCE)
+    }
+
+    fn least_over(self, times_chance: f64) -> f64 {
+        LEAST_RATIO * self.gain + times_chance * self.by_chance
+    }
 }

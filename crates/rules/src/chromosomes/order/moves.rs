@@ -119,7 +119,7 @@ impl Layout<'_> {
     fn better_place(&self, block: &Block, window: Window, decay: &Decay) -> Option<Destination> {
         let Target { scaffold, place, .. } = self.densest(block, window)?;
         let present = Destination { scaffold: block.scaffold, place: block.places.start, is_reversed: false };
-        let least = 1.5 * self.expected(decay, [block.len(), window.width], window).least;
+        let least = 1.5 * self.expected(decay, [block.len(), window.width], window).least();
         let least = (block.gain_at(present, window).0 * 11 / 10 + 5 * BIT).max(least as i64);
         let starts = &self.scaffolds[scaffold as usize].starts;
         let first = starts.partition_point(|&start| start < place).saturating_sub(TRIED_JOINS);
