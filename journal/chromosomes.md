@@ -99,6 +99,11 @@ This is scaled from 48 Mb on four nodes, and has not been measured. Placing send
 But **one node reads each FASTA file,** at about 350 MB/s on a busy machine, which is 45 s for a relative of 16 Gb. Slices of a plain file, or reading it during the assembly, would remove that.
 Nothing of these stages is saved, so a fault repeats them. The contacts, 2 GB, would be the thing to save.
 
+## In the simulator
+
+The first jobs had 2,200 ordinary pairs. Seed 21 then failed for want of progress, with no fault in force: on its narrow network the exchange of the sample took 59 of the 60 s that a job
+may take. With that limit raised for one trial, it ended right. So the job was too large for the test, and now has 900 pairs, as those with long reads do.
+
 ## The files
 
 The bases go from the contigs' pages straight to the megabase of `scaffolds.fa` that has them, so no scaffold is ever held, and `Sequences` is not used. It could not have kept the letters
