@@ -44,6 +44,8 @@ The prototype's figures are from other seeds of the same generator.
 | Of long reads | 99.7/99.5/0 | 3 of 3 | 39 | 99.3/99.1/0, 73 s |
 | Of pairs | 91.3/71.0/0 | 3 of 3 | 188 | 86/61/0, 325 s |
 
+Those were of rules from before the fresh samples below. The final ones, on another seed, gave 99.7/99.5/0 and **79.6/62.0/0, with one chromosome in two.**
+
 Lengths are counted in contact ends, bin by bin of 1 kb, where the prototype stretched each contig evenly. Gains are integers, from the bits of a float.
 
 ## Telomeres, and weak joins
