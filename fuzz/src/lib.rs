@@ -143,6 +143,7 @@ pub fn configure(folder: &Path) -> Config {
         },
         node: 0,
         first_out: None,
+        writes_steps: false,
         late_address: None,
         pipe_checksums: Default::default(),
         streams_of_results: Default::default(),

@@ -126,7 +126,8 @@ class Sheets(unittest.TestCase):
             file.flush()
             program = f"import sheet; print(*sheet.read_sheet({file.name!r}))"
             ascii_locale = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0", "PYTHONPATH": os.pathsep.join(sys.path)}
-            self.assertEqual(subprocess.check_output([sys.executable, "-B", "-c", program], env=os.environ | ascii_locale), b"a\n")
+            names = subprocess.check_output([sys.executable, "-B", "-c", program], env=os.environ | ascii_locale)
+            self.assertEqual(names, b"a\n")
 
     def test_mistakes_are_named(self):
         for content, words in [
