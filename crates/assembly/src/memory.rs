@@ -14,8 +14,8 @@ use thresh_pool::Pool;
 
 const MIB: u64 = 1 << 20;
 
-/// Code, stacks and the runtime. The default assembly runs through 22 MiB of code, which the system counts as resident.
-const PROCESS_BYTES: u64 = 32 * MIB;
+/// Code, stacks and the runtime. The default assembly runs through up to 30 MiB of code, which the system counts as resident.
+const PROCESS_BYTES: u64 = 40 * MIB;
 /// The plan, the placement and each thread's list of shards grow with the team. Any node may also come to lead it, and
 /// then has a connection from every member.
 const BYTES_PER_MEMBER: u64 = 32 << 10;

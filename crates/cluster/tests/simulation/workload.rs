@@ -19,7 +19,7 @@ use crate::entropy::{one_in, pick};
 /// Longer than any series of faults, so a job that has it must ride them all out.
 pub const LONG_PAUSE_LIMIT: Duration = Duration::from_secs(150);
 const SHORT_PAUSE_LIMIT: Duration = Duration::from_secs(10);
-const UNEQUAL_MEMORY: [u64; 3] = [64 << 10, 76 << 20, 1 << 30];
+const UNEQUAL_MEMORY: [u64; 3] = [64 << 10, 84 << 20, 1 << 30];
 /// No file changes during a run. Their real stamps would differ each time that a seed is run.
 pub const FIXED_STAMP: Stamper = |path| path.metadata().map(|_| Stamp::default());
 
@@ -87,7 +87,7 @@ impl Workload {
     pub fn with_late_readers() -> Self {
         let mut workload = Self::streamed(&Vec::from_iter(0..fastrand::usize(5..=10)));
         (workload.spec.own_inputs, workload.spec.group_shards) = (true, pick(&[None, Some(4)]));
-        (workload.memory, workload.send_budget) = (pick(&[76 << 20, 1 << 30]), pick(&[4 << 10, 1 << 20]));
+        (workload.memory, workload.send_budget) = (pick(&[84 << 20, 1 << 30]), pick(&[4 << 10, 1 << 20]));
         if one_in(4) {
             workload.share_file();
         } else {
@@ -109,7 +109,7 @@ impl Workload {
         let reads = Vec::from_iter((0..times * self.reads.len()).map(|_| pick(&self.reads)));
         self.inputs = vec![Input::draw(0, &reads, &self.spec, true, times as u64)];
         self.spec.options.min_count = Some(times as u64 * 3 / 2);
-        (self.expected, self.reads, self.memory) = (assemble(&reads, &self.spec.options), reads, 76 << 20);
+        (self.expected, self.reads, self.memory) = (assemble(&reads, &self.spec.options), reads, 84 << 20);
     }
 
     /// Another sample on the same hosts, with the same options and names of streams. Its OUT is emptied, or is new.
@@ -201,7 +201,7 @@ impl Workload {
             doubts_saved_streams: false,
             out: "out".to_owned(),
             has_shared_out: one_in(2),
-            memory: pick(&[64 << 10, 76 << 20, 76 << 20]),
+            memory: pick(&[64 << 10, 84 << 20, 84 << 20]),
             send_budget: pick(&[4 << 10, 1 << 20]),
         };
         workload.outs().iter().for_each(|out| fs::create_dir(out).unwrap());
