@@ -142,5 +142,7 @@ A team of three to five large hosts is another matter. A sender there holds 3x t
 ## What I got wrong
 
 - I first sorted a bin into the lists that counting uses, and freed them afterwards. On one node of 32 threads the scatter then took 6.1 s for 0.9. Two threads on a busy machine had shown nothing.
+  `351101e7` sorts it into one block. With 32 threads on a busy machine, that took the scatter's page faults from 297,000 to 148,000, and its sleeps from 1,478 to 334, where `a0476b4d` has 366.
+  The times above are from before that, and before `3933a97f`, which speeds the packing up.
 - Another change let a node hand a shard over, and copied only its plain records. Both had passed their tests apart. The check of the counts would have failed such a job.
 - I expected a third pass of extension to ask only for ends that the second had asked for.
