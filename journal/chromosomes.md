@@ -45,6 +45,8 @@ The prototype's figures are from other seeds of the same generator.
 | Of pairs | 91.3/71.0/0 | 3 of 3 | 188 | 86/61/0, 325 s |
 
 Those were of rules from before the fresh samples below. The final ones, on another seed, gave 99.7/99.5/0 and **79.6/62.0/0, with one chromosome in two.**
+In that run's backbone, many true joins between regions scored only 0.2 to 0.3, where about 0.8 was expected, and the bar is just under 0.2. The cause has not been found. The ends of
+a region's scaffolds may be in poor order, since they lack the contacts beyond; a margin around each region, or a denser sample near the scaffolds' ends, is the first thing to try.
 
 Lengths are counted in contact ends, bin by bin of 1 kb, where the prototype stretched each contig evenly. Gains are integers, from the bits of a float.
 
