@@ -69,6 +69,18 @@ The steps were counted on one machine, with `plant` at 20 Mb. Each pair of runs 
 
 Of those 37, 12 are of [checkpoints that are copied behind the work](copies-behind-the-work.md), and of ingest. Crews save 6 at this size, where most remainders fit one node anyway, and riders and the like 19.
 
+**One machine gains nothing, and its cleaning may be slower.** `c6169c75` ran in turn with itself plus crews of 2 MB a member and most of the riders, on `plant` at 100 Mb and 32 cores. All runs gave the same contigs.
+Other tenants disturbed all but one run of each build, which is in bold. These are the seconds from linking to the end:
+
+| Nodes | Before | After |
+|---|---|---|
+| 8 | 3.73, 3.64, **2.89**, 3.98 | 4.57, **2.90**, 2.95, 3.76 |
+| 96 | 7.25, 5.77, **3.99**, 5.09 | 6.13, **4.25**, 5.76, 6.30 |
+
+The medians lie within the earlier range, and the other phases of the quiet run on 96 nodes took 5% longer too. But cleaning, measured against linking in the same run, took about a fifth longer in most runs.
+That would be 1% of the job. The cause was not sought. Barriers are cheap on one machine, so crews of several nodes may be worth using only across hosts.
+A crew of one also gets the pieces of a gluing through the tree now, where it had a light exchange.
+
 **The full job has not been run.** By the bytes of each round in the trace of 93 s, it would take:
 
 | | Before | Projected |
