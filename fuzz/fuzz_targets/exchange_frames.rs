@@ -39,6 +39,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<Frame>, &[u8])| {
             send_budget: 4096,
             link_timeout: PATIENCE,
             spans_hosts: false,
+            dialler: None,
             link_readers: None,
             scheduler,
             pool: thresh_pool::Pool::unlimited(),
