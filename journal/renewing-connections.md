@@ -36,8 +36,8 @@ a receiver that is merely slow does not cause. One task reads that for all links
 - **A request for tasks was refused if it came twice,** which ended the epoch whenever the answer was lost. The owner now remembers its last answer to each partner.
 - **A `Sync` that is sent again could reach a later process of the node,** which has lost what the first was sent. It now names its epoch.
 - **A new connection that stalled in its greeting** kept the link from trying again until its time was up. Another is now dialled after a quarter of that.
-- **Frames that were written again got new stamps,** so a host whose connections kept stalling would have been blamed for none of that time (by reading). They keep the old ones.
-  Sick hosts are found as before: of 200 seeds with one, 2 missed their limits without renewing and 1 with it, and of 80 with a lossy host, none in either. That was before this change.
+- **Counting the time of a stall against its link** (`6d524d06`) was undone. Two stalls of 2 s on one link of a lossy host had its sound end left out, in seed 9911881. So frames that are written again get new stamps.
+  Sick hosts are found as before: of 200 seeds with one, 2 missed their limits without renewing and 1 with it, and of 80 with a lossy host, none in either.
 - **A path that loses only large packets** lets new connections be made for ever. A link fails if two in a row bring no new frame.
 - When a team is replaced, all links break at once. Dialling them all would double the handshakes of a new epoch, so one is tried first.
 
@@ -45,4 +45,5 @@ a receiver that is merely slow does not cause. One task reads that for all links
 
 - With 1,000 hosts of 4 GB a link is sure of only 80 kB, and the kernel may hold three times that. A stall in one of the largest steps may then have to be waited out (by reading).
 - A new connection has the kernel's own send buffer, and not its share of the bounded ones.
+- Nobody is blamed for a stall that a new connection ends. So a host whose connections keep stalling stays in the team, at a second or two each time (by reading).
 - If no new connection can be made between two hosts either, their link is broken as before, and one of them is left out.

@@ -54,6 +54,11 @@ pub(crate) fn seal(frame: &mut [u8], size: usize, number: u32, step: u32, kind: 
         field.copy_from_slice(&value.to_le_bytes());
     }
     frame[12] = kind as u8;
+    restamp(frame, stamp);
+}
+
+/// Replaces the stamp in the header of a frame.
+pub(crate) fn restamp(frame: &mut [u8], stamp: Stamp) {
     frame[13..17].copy_from_slice(&stamp.written.to_le_bytes());
     frame[17..21].copy_from_slice(&stamp.least_delay.unwrap_or(i32::MIN).to_le_bytes());
     frame[21..OVERHEAD].copy_from_slice(&stamp.received.to_le_bytes());

@@ -115,7 +115,7 @@ impl Link {
     ) -> io::Result<Infallible> {
         let port = &self.switch.ports[self.port];
         if let Some(stream) = new_stream {
-            writer.lock().await.resume(stream).await?;
+            writer.lock().await.resume(stream, || port.transit.stamp()).await?;
             // The peer waits for the first bytes.
             port.ping();
         }
@@ -189,8 +189,8 @@ impl Link {
                     return Err(self.broken("new connections deliver nothing either"));
                 }
                 Err(half) => {
-                    source.half = half;
-                    renewed_in_vain.get_or_insert_with(Instant::now);
+                    (source.half, ready_since) = (half, Instant::now());
+                    renewed_in_vain.get_or_insert(ready_since);
                     continue;
                 }
             };

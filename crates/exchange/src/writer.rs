@@ -38,13 +38,18 @@ impl Writer {
         Self { stream: Box::pin(stream), number: 0, progress: Progress::Flushed, kept: None }
     }
 
-    /// Moves to a new connection, and writes again all that the peer may lack. The frames keep their stamps, so the time that they
-    /// have lost counts against a host whose connections keep stalling.
-    pub async fn resume(&mut self, stream: impl AsyncWrite + Send + 'static) -> io::Result<()> {
+    /// Moves to a new connection, and writes again all that the peer may lack.
+    pub async fn resume(
+        &mut self,
+        stream: impl AsyncWrite + Send + 'static,
+        stamp: impl Fn() -> Stamp,
+    ) -> io::Result<()> {
         (self.stream, self.progress) = (Box::pin(stream), Progress::Broken(ErrorKind::Interrupted.into()));
         let frames = self.kept.as_ref().and_then(|kept| kept.unacknowledged());
         for frame in frames.ok_or_else(|| io::Error::other("frames that it lacks have been forgotten"))? {
-            self.write_parts(&mut &mut [IoSlice::new(&frame)][..]).await?;
+            let (&(mut head), body) = frame.split_first_chunk::<{ frame::OVERHEAD }>().expect("a frame has a header");
+            frame::restamp(&mut head, stamp());
+            self.write_parts(&mut &mut [IoSlice::new(&head), IoSlice::new(body)][..]).await?;
         }
         self.progress = Progress::Flushed;
         Ok(())
