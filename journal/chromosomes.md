@@ -45,8 +45,9 @@ The prototype's figures are from other seeds of the same generator.
 | Of pairs | 91.3/71.0/0 | 3 of 3 | 188 | 86/61/0, 325 s |
 
 Those were of rules from before the fresh samples below. The final ones, on another seed, gave 99.7/99.5/0 and **79.6/62.0/0, with one chromosome in two.**
-In that run's backbone, many true joins between regions scored only 0.2 to 0.3, where about 0.8 was expected, and the bar is just under 0.2. The cause has not been found. The ends of
-a region's scaffolds may be in poor order, since they lack the contacts beyond; a margin around each region, or a denser sample near the scaffolds' ends, is the first thing to try.
+The backbone's sample is thin, so its window is 5 Mb wide, and true joins there score from 0.2 to 1. The weakest need the rule for weak joins below, which does not apply
+unless both ends have three partners. Taking twice the gain by chance for a missing third mended that run (90.7/70.8/0, 3 of 3), but fused two chromosomes in one of 22 small cases, so it was not kept.
+A denser sample near the ends of the backbone's scaffolds would allow a narrower window, and is the next thing to try.
 
 Lengths are counted in contact ends, bin by bin of 1 kb, where the prototype stretched each contig evenly. Gains are integers, from the bits of a float.
 
