@@ -63,7 +63,8 @@ The two mixtures are the real reads, with substitutions put into a share of the 
 The geometric mean is 1.12, where the aim was 1.2. These two samples chose the rules, and versions of the rules that differ little gave *Listeria* 85 to 99 kb, so other isolates will gain less surely.
 The new misassembly of *S. aureus* adds 350 bases to a contig of 800. It has 9 mismatches in 100 kb for 7, and the peers have 23 and 25. The three small real sets keep their NGA50.
 
-On a fresh seed, 48 awkward samples have an NG50 of 48.4 kb for 46.1, and 151 wrong 31-mers in a million for 119. Their other figures stay.
+On two fresh seeds, 48 awkward samples have an NG50 of 48.4 and 63.8 kb for 46.1 and 59.5. They have 151 and 124 wrong 31-mers in a million for 119 and 110, and lose 98 and 141 alleles for 95 and 131.
+The ten ordinary samples keep their figures.
 
 ## What went wrong, and what was not taken
 

@@ -20,4 +20,4 @@
 
 **A second fix.** With under about ten contigs, chance still moved the median of a broad library by over 1%. If the anchors have shown fewer than 5,000 reads, the lanes are now
 measured again in the contigs, as lanes in doubt already were. That index reaches 30 kb from each end, so one contig at 40x gives about 7,000 reads for 280. Only the reported quartiles come from there.
-It costs such a job one more lookup of its reads. `the_median_insert_of_a_broad_library_is_right_beside_one_contig` fails without it.
+It costs such a job one more lookup of its reads. That is not saved, and kept a job under steady churn from finishing, so such a job does without it. `the_median_insert_of_a_broad_library_is_right_beside_one_contig` fails without it.

@@ -47,14 +47,18 @@ impl<'a> Libraries<'a> {
         Self { lanes: lanes.collect(), has_joined: samples.is_some() }
     }
 
-    /// The ordinary lanes of pairs that the anchors have not shown to be paired-end reads alone, or have measured only roughly.
-    pub fn in_doubt(&self) -> Vec<usize> {
+    /// The ordinary lanes of pairs that the anchors have not shown to be paired-end reads alone. With `if_rough`, also those that
+    /// they have measured only roughly.
+    pub fn in_doubt(&self, if_rough: bool) -> Vec<usize> {
         let measured: u64 = self.lanes.iter().flat_map(|it| &it.inserts).map(|it| it.sizes.at_least(0)).sum();
         let is_in_doubt = |it: &Measured| {
             it.given_as() == GivenAs::Ordinary
                 && it.lengths.pairs >= LEAST_PAIRS
                 && it.failed_mates().is_none()
-                && it.inserts.as_ref().is_none_or(|inserts| inserts.may_have_distant_pairs() || measured < AMPLE_READS)
+                && it
+                    .inserts
+                    .as_ref()
+                    .is_none_or(|inserts| inserts.may_have_distant_pairs() || if_rough && measured < AMPLE_READS)
         };
         (0..self.lanes.len()).filter(|&lane| is_in_doubt(&self.lanes[lane])).collect()
     }

@@ -43,7 +43,7 @@ pub(crate) fn by_mate_pairs<'a>(
     mut draft: Draft<Sequences>,
 ) -> Result<Scaffolded<'a>> {
     let (mut libraries, lanes) = (Libraries::new(&context.reads, None), context.reads_of(GivenAs::MatePairs).lanes);
-    if !lanes.is_empty() || !libraries.in_doubt().is_empty() {
+    if !lanes.is_empty() || !libraries.in_doubt(false).is_empty() {
         context.enter(k, Phase::SPELL);
         let (team, rules) = (context.team, rules()?);
         if !lanes.is_empty() {
@@ -64,7 +64,8 @@ fn settle_doubts(context: &Context, rules: &PairRules, sequences: &Sequences, li
     const LANES_AT_ONCE: usize = 48;
     let measure =
         |batches: &Batches| thresh_pairs::measure_in_contigs(context.team, rules, batches, &sequences.contigs);
-    for lanes in libraries.in_doubt().chunks(LANES_AT_ONCE) {
+    // This pass is not saved, so a team that may not last for it does without the finer medians.
+    for lanes in libraries.in_doubt(!context.tuning.is_under_churn).chunks(LANES_AT_ONCE) {
         libraries.add(lanes, with_batches(context, rules.k, lanes, measure)?);
     }
     Ok(())
