@@ -316,7 +316,7 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
 const RACES: &[u64] = &[
     297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_029, 31_100_260,
-    61_034_575, 73_002_096, 73_034_916, 75_010_142, 75_046_542,
+    61_034_575, 73_002_096, 73_034_916, 75_010_142, 75_027_882, 75_046_542,
 ];
 
 #[test]
