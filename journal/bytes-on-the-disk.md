@@ -82,6 +82,9 @@ Where the page cache or a file system in memory hides the disk, all this only co
 | 1 node in 2G | 16.4, 18.3, 17.3 | 22.1, 23.2, 22.8 | 274, 287, 282 | 316, 332, 329 | 2.34 to 0.96 | 0.9 to 6.3 | 1.9 to 2.6 | 1.6 to 1.9 | 4.7 to 4.2 |
 | 1 node in 1300M | 18.7, 20.2, 20.1 | 21.9, 22.9, 22.5 | 317, 333, 336 | 358, 376, 370 | 4.21 to 1.70 | 1.0 to 3.3 | 3.2 to 2.5 | 1.8 to 2.3 | 4.4 to 5.0 |
 
+`1c046e21` mends that scatter, and has other work too. It ran alone, on another such machine. Eight nodes took 15.2, 13.1 and 13.1 s. One node in 2G took 19.6, 19.2 and 19.1 s, of which the scatter was 2.2 to 2.4.
+So where the disk is hidden, the job is 7% to 11% slower than it was.
+
 Coding the super-k-mers costs 3 ns a base, and packing the junctions 1.5. On 32 cores that is worth it for any disk below about 7 GB/s, and a user who is short of memory has no page cache to spare. So both are always done.
 One node of 32 threads is slower than eight of four even without them, for the same CPU time. Its threads probably wait for the lock of the [heap](heap-of-pages.md), which is held while pages are given back.
 
@@ -143,6 +146,6 @@ A team of three to five large hosts is another matter. A sender there holds 3x t
 
 - I first sorted a bin into the lists that counting uses, and freed them afterwards. On one node of 32 threads the scatter then took 6.1 s for 0.9. Two threads on a busy machine had shown nothing.
   `351101e7` sorts it into one block. With 32 threads on a busy machine, that took the scatter's page faults from 297,000 to 148,000, and its sleeps from 1,478 to 334, where `a0476b4d` has 366.
-  The times above are from before that, and before `3933a97f`, which speeds the packing up.
+  `3933a97f` was meant to speed the packing up as well, but cleaning takes as long as before.
 - Another change let a node hand a shard over, and copied only its plain records. Both had passed their tests apart. The check of the counts would have failed such a job.
 - I expected a third pass of extension to ask only for ends that the second had asked for.
