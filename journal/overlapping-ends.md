@@ -79,6 +79,10 @@ The ten ordinary samples keep their figures.
 | Minor variants of under k k-mers, or at forks of two copies | An array lost a unit, and true variants of repeats left the graph |
 | Clipping the outermost bases of a tip; a first round at k=21; a last k that is 14 less | Nothing, or under 3% |
 
+**An array gained a unit.** At first only the 100 bases on each side of an overlap were searched for a tandem repeat. In `mates_that_skip_the_second_unit_of_an_array_are_not_taken_for_an_allele`,
+two units of 254 bases with an allele in each were then written as three. Switching the rules off one at a time showed that the tips made that join. Both tips are now searched whole.
+So tips with any direct repeat of 24 bases stay open. The figures here are from before that change, and its cost on real reads was not measured. A unit that is longer than both tips together still goes unseen.
+
 **The cost.** Two molecules are joined if one ends in just the bases that the other begins with, and no third end has them. The tests in `crates/pairs` that forbid this, and a long dip on one read, give `-k`, so they hold only the cautious rules.
 A base that rests on one read is as often wrong as that read. An even PCR library of 3 Mb has 2.7 cuts a Mb for 1.7, which is three more cuts.
 Of its three wrong places without these rules, two lie within a thin anchor beside a repeat, so no rule for the extensions would mend them. That issue stays open.

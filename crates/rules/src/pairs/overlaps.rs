@@ -25,8 +25,6 @@ const BITS_OF_DOUBT: i32 = 4;
 const BITS_OF_MISMATCH: i32 = 6;
 /// Beyond a first mismatch, there may be one in so many bases.
 const BASES_PER_MISMATCH: usize = 20;
-/// So many bases on each side of an overlap are searched for a tandem repeat.
-const ARRAY_MARGIN: usize = 100;
 /// Each of the outermost so many words of a tip is a seed,
 const DENSE_SEEDS: usize = 24;
 /// and further in every so many. An overlap holds the outermost words of both tips, so they share several.
@@ -135,9 +133,8 @@ impl OverlapRules<'_> {
         let can_splice = gap >= 0
             || (-gap as usize) < one.of_anchor.min(other.of_anchor)
                 && self.rules.may_overlap(mismatches(second_starts - start..first_ends - start));
-        // An overlap does not count the units of an array.
-        let around = &all[start.saturating_sub(ARRAY_MARGIN)..all.len().min(start + len + ARRAY_MARGIN)];
-        let is_enough = bits >= self.least_bits && can_splice && !around.has_tandem_repeat();
+        // An overlap does not count the units of an array. A unit may be long, so both tips are searched whole.
+        let is_enough = bits >= self.least_bits && can_splice && !all.has_tandem_repeat();
         let between = all.get(first_ends..second_starts).unwrap_or_default();
         let towards = |to: &Tip, between| Overlap { neighbour: to.end, gap, between, is_enough };
         Some([(one.end, towards(other, between.to_vec())), (other.end, towards(one, reversed(between).collect()))])
