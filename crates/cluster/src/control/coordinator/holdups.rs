@@ -26,6 +26,8 @@ const PART_REPEATED: f32 = 0.125;
 const TOLERATED: f32 = 1.0 / 3.0;
 /// A host's speed no longer excuses its links once its debt is this part of the cost of an epoch.
 const DOUBTED_FROM: f32 = 0.25;
+/// Nor does it once the host delays heartbeats, and has been waited for without a break for so many times that cost.
+const DOUBTED_FROM_LAG: f32 = 2.0;
 
 /// All times here are in seconds.
 #[derive(Default)]
@@ -80,7 +82,10 @@ impl Holdups {
         for (node, mut blame) in blame(roster, &mut self.slow_links, passed) {
             let account = self.accounts.entry(node).or_default();
             // A lossy host can look like a busy one. The greater its debt from other times, the less that is believed.
-            let doubted = blame.excused_links * (account.debt / (DOUBTED_FROM * cost)).min(1.0).powi(2);
+            // One that slows all others to its own speed runs up no debt, so a long wait counts too if its heartbeats are delayed.
+            let lag = if account.lag > 0.0 && roster.delays_heartbeats(node) { account.lag } else { 0.0 };
+            let doubt = (account.debt / DOUBTED_FROM).max(lag / DOUBTED_FROM_LAG) / cost;
+            let doubted = blame.excused_links * doubt.min(1.0).powi(2);
             blame.lost.push((Cause::Network(None), doubted));
             let lost = blame.lost.iter().map(|it| it.1).sum::<f32>();
             let tolerated =
