@@ -64,14 +64,19 @@ impl Liveness {
         self.expect(node, now.saturating_sub(self.timeout_if_missed() * 2 / 5));
     }
 
+    /// Records the end of a node's silence, if it was a long one.
+    pub fn note_return(&mut self, node: usize, now: Duration) {
+        if self.heard.get(&node).is_some_and(|&before| now.saturating_sub(before) > self.check_limit()) {
+            let returned = self.returned.entry(node).or_default();
+            *returned = [now, returned[0]];
+        }
+    }
+
     pub fn hear(&mut self, node: usize, now: Duration) {
+        self.note_return(node, now);
         if let Some(before) = self.heard.insert(node, now) {
             if now.saturating_sub(before) > self.least_timeout / 3 {
                 tracing::debug!("node {node} is heard again after {:.1?}", now - before);
-            }
-            if now.saturating_sub(before) > self.check_limit() {
-                let returned = self.returned.entry(node).or_default();
-                *returned = [now, returned[0]];
             }
             // One node that was stopped for an hour says little about the others.
             self.worst_gap = self.worst_gap.max(now.saturating_sub(before).min(self.timeout() / 2));

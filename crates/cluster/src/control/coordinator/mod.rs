@@ -146,6 +146,10 @@ impl Coordinator {
             let manifest = self.roster.add(&heartbeat, hello);
             self.adoption.note_arrival(&self.roster, manifest);
             self.check_membership(node);
+            // Others may only have been slow to find this leader, but the former one was silent before the election too.
+            if self.roster.former_leader == Some(node) {
+                self.liveness.note_return(node, now);
+            }
             self.liveness.expect(node, now);
             // A thin link falls silent when it is used, and drains when it is not. The team gets time to work without it.
             if heartbeat.report.epoch > 0 && self.roster.has_relapsed(node) {
