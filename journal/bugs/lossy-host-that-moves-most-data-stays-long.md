@@ -27,3 +27,17 @@ however long.
 
 **A later check.** By reading only, the test that is expected to fail still accepts no failure but that of time, and the limit of 20 s is
 unchanged. Its former seed 6085, which passes now, has since been put among those that must.
+
+**Two later mends.** Both were found by pinned seeds after a change of timing. The seeds that are expected to fail still do.
+
+| Seed | Cause | Mend | Before | After |
+|---|---|---|---|---|
+| 1021 of `a_host_that_falls_sick_during_the_assembly_is_left_out_once` | The team waited for the host through one whole exchange. Its speed excused that, so its debt stood at 0.36 s for 6 s, too low for the excuse to be doubted | The excuse of a host that delays heartbeats also fades with the time for which it has been waited for. It is gone after twice the cost of an epoch | The job took 20.9 s | 15.5 s |
+| 1049 of `a_sick_host_is_named_and_left_out_until_it_recovers` | A deposed leader with a thin link was silent for over 6 s, with only one witness. Its first heartbeat to the new leader erased that silence | That silence counts as the first of the two for which a member is left out | Left out after 11.4 s | 9.1 s |
+
+In seed 1021 the host was left out at 17.4 s by the log's clock, and now is at 12.2 s. Doubting from half the debt gave 7.7 s, and doubting any host that
+delays heartbeats 7.9 s. Neither was tried on congested jobs, and bold rules have lost there before. Doubting a host that moves four times as much as the others gave only 16.2 s.
+
+With both mends, seeds 5000 to 5099 of the first scenario pass, and so do 199 of the seeds 5000 to 5199 of `links_that_the_job_itself_fills_cost_no_host`.
+Seed 5040 fails with "it does not end" in the first epoch, as it does without the mends. Its cause has not been looked for.
+A full link can delay heartbeats too, so a sound host that is waited for through a long exchange may now be doubted. Neither mend has run on separate hosts.
