@@ -19,3 +19,7 @@ tested.
 
 **Independent check.** Writes of spills were stalled on all nodes for 8 s, for 25 s and thirty times for 1 s, and reads for 8 s. There was
 no warning, and the results were the same. A single node that stalled was left out for its disk.
+
+**Again, once workers wrote most spills.** The test then failed in some runs: one node was left out, though the disks of all had stalled. By reading, its worker waited for the lock of a bucket that a link's thread was
+spilling, and so seemed to run, while the others' workers seemed to wait for it. A node now counts as running while any of its threads writes a spill. Trouble that all share is then blamed on none.
+That did not make the test pass, and what it gains by itself was not measured. The fault no longer reached all nodes, so [the test was replaced](../tests-changed-for-speed.md#what-was-done-about-the-objections).

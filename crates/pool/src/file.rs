@@ -52,6 +52,12 @@ impl SpillFiles {
         self.first.iter().map(|file| file.written_bytes.load(Relaxed)).chain(further).sum()
     }
 
+    /// Whether any extent is being written.
+    pub fn are_being_written(&self) -> bool {
+        self.first.iter().any(|file| file.open_writes.load(Relaxed) > 0)
+            || self.overflow.get().is_some_and(|it| it.are_being_written())
+    }
+
     /// Whether any extent is in use.
     pub fn hold_any(&self) -> bool {
         self.first.iter().any(|file| file.extents.load(Relaxed) > 0)
@@ -89,6 +95,8 @@ struct SpillFile {
     extents: AtomicU64,
     /// The threads that are writing now.
     writers: AtomicU64,
+    /// Those of them that write an extent, and so hold somebody up.
+    open_writes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -100,8 +108,8 @@ struct Space {
 
 impl SpillFile {
     fn new(dir: PathBuf) -> Arc<Self> {
-        let (file, space, written_bytes, extents, writers) = Default::default();
-        Arc::new(Self { dir, file, space, written_bytes, extents, writers })
+        let (file, space, written_bytes, extents, writers, open_writes) = Default::default();
+        Arc::new(Self { dir, file, space, written_bytes, extents, writers, open_writes })
     }
 
     fn write(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Extent> {
@@ -116,7 +124,9 @@ impl SpillFile {
         // The extent exists before the write, so that a write that fails frees its range too.
         let extent =
             Extent { file: self.clone(), offset, len: bytes.len(), checksum: crc32fast::hash(bytes), account: None };
+        self.open_writes.fetch_add(1, Relaxed);
         let written = self.write_blocks(bytes, offset);
+        self.open_writes.fetch_sub(1, Relaxed);
         self.writers.fetch_sub(1, Relaxed);
         written.map_err(|error| self.explain(error))?;
         self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);

@@ -123,6 +123,11 @@ impl Pool {
         self.reserved_bytes() > self.limit / 2 && self.files.hold_any()
     }
 
+    /// Whether any thread is writing to disk just now.
+    pub fn is_writing(&self) -> bool {
+        self.files.are_being_written()
+    }
+
     /// Whether less than a twelfth of it is free.
     pub fn is_nearly_full(&self) -> bool {
         self.reserved_bytes() > self.usable_bytes() / 12 * 11

@@ -139,6 +139,8 @@ impl Progress {
             }
             let mut links = BTreeMap::from_iter(self.inflows());
             let is_at_work = report.state == State::Working && self.team.lock().0.strong_count() > 0;
+            // While a link's thread waits for the disk, the program may wait for that link. It is then held up by no other node.
+            let is_spilling = self.team.lock().0.upgrade().is_some_and(|team| team.pool().is_writing());
             // Calls to former members may stay open for a while, but nobody waits for them.
             let members = self.team.lock().1.clone();
             for (node, owed, taken) in
@@ -152,7 +154,7 @@ impl Progress {
                 epoch: report.epoch,
                 is_at_work,
                 is_assembling: is_at_work && report.phase != Phase::INGEST,
-                is_running: is_at_work && !report.waiting,
+                is_running: is_at_work && (!report.waiting || is_spilling),
                 is_disk_busy: self.store.is_disk_busy(),
                 latest_disk_work: self.store.latest_disk_work(),
                 processor_time: scheduler.processor_time(),
