@@ -107,7 +107,7 @@ Nothing of these stages is saved, so a fault repeats them. The contacts, 2 GB, w
 ## In the simulator
 
 The first jobs had 2,200 ordinary pairs. Seed 21 then failed for want of progress, with no fault in force: on its narrow network the exchange of the sample took 59 of the 60 s that a job
-may take. With that limit raised for one trial, it ended right. So the job was too large for the test, and now has 900 pairs, as those with long reads do.
+may take. With that limit raised for one trial, it ended right. The job was first cut to 900 pairs, which an independent check objected to, since that eased the test. It has 2,200 again, and time in proportion.
 
 ## The files
 

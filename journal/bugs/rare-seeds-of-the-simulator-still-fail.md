@@ -89,3 +89,5 @@ Those six must now go on passing. So must 43044360, 52001564 and 61031236, which
 A seed replays exactly on the commit that recorded it, and that builds in about three minutes with the project's own crates unoptimised. So no seed is ever too old to trace.
 
 Seeds 51017370 and 61104659 have come to pass by changes of timing, and must go on passing. That shows nothing of their causes.
+
+So have 31100029, 61034575, 73002096, 73034916, 75010142, 75027882 and 75046542, once jobs took fewer steps. They still fail at `a0476b4d`.

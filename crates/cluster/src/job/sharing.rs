@@ -137,3 +137,62 @@ impl Broker for Partners {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use thresh_exchange::{Team, Threads};
+
+    use super::*;
+
+    const EPOCH: u64 = 3;
+
+    struct Alone(Arc<LatestBacklog>);
+
+    impl Broker for Alone {
+        fn publish(&self, backlog: Arc<Backlog>) {
+            self.0.backlog.send_replace(Some((EPOCH, backlog)));
+        }
+
+        fn partners(&self, _: TaskKind) -> Vec<usize> {
+            Vec::new()
+        }
+
+        fn batches(&self) -> Arc<[usize]> {
+            Arc::default()
+        }
+
+        fn ask(&self, _: usize, _: Plea) -> Answer {
+            unreachable!("it has no partners")
+        }
+    }
+
+    #[test]
+    fn a_batch_is_granted_to_one_member_however_often_it_asks() {
+        Team::run_in_memory(1, 1, |team| {
+            let (latest, scheduler) = (Arc::<LatestBacklog>::default(), Arc::new(Threads) as Arc<dyn Scheduler>);
+            team.set_broker(Arc::new(Alone(latest.clone())));
+            let _pass = team.share(TaskKind::OfBatch, (0..100).collect(), None);
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+            let ask = |epoch, rank, serial| {
+                let plea = serde_json::json!({"pass": 0, "left": 0, "threads": 1, "bytes": 0, "batches": Vec::from_iter(0..100)});
+                let request = (PleaId { epoch, rank, serial }, serde_json::from_value(plea).unwrap());
+                match runtime.block_on(latest.answer(&scheduler, &Traffic::default(), Duration::from_secs(60), request))
+                {
+                    Response::Tasks(tasks) => Some(BTreeSet::from_iter(tasks.iter().map(|task| task.number))),
+                    _ => None,
+                }
+            };
+            let first = ask(EPOCH, 1, 1).unwrap();
+            assert_eq!(ask(EPOCH, 1, 1).unwrap(), first, "a request that comes again gets the same tasks");
+            let grants = [first, ask(EPOCH, 1, 2).unwrap(), ask(EPOCH, 2, 1).unwrap()];
+            assert!(grants.iter().all(|tasks| !tasks.is_empty()));
+            assert_eq!(
+                BTreeSet::from_iter(grants.iter().flatten()).len(),
+                grants.iter().map(BTreeSet::len).sum::<usize>()
+            );
+            assert_eq!(ask(EPOCH, 1, 1), None, "a request that has been overtaken is refused");
+            assert_eq!(ask(EPOCH - 1, 4, 1), Some(BTreeSet::new()), "one of an earlier epoch gets nothing");
+            assert!(!ask(EPOCH, 4, 2).unwrap().is_empty());
+        });
+    }
+}

@@ -22,8 +22,7 @@ const ORDER: &str = "THRESH_SIMULATION_ORDER";
 pub const CHECKSUM_OF_DRAWS: &str = "checksum of the jobs and faults";
 pub const HEAD_STARTS: &str = "rounds that went on from an early scatter";
 pub const TAKEOVERS: &str = "readers whose files were taken over";
-/// Only about one seed in 200 has one.
-const WRONG_GUESSES: &str = "early scatters at another k";
+pub const WRONG_GUESSES: &str = "early scatters at another k";
 const VERDICT_MARK: &str = "verdict: ";
 /// Real seconds, after which a child is taken to be deadlocked. A seed takes a thousandth of that.
 const WATCHDOG: u32 = 300;

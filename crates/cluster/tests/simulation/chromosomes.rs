@@ -20,8 +20,8 @@ pub const PHASES: [Phase; 3] = [Phase::named("load"), Phase::named("place"), Pha
 const CHROMOSOME: usize = 9000;
 const CONTIG: usize = 3000;
 const READ: usize = 80;
-/// Of either kind. With many more, the narrowest network takes longer for the sample alone than a whole job may take.
-const PAIRS: usize = 900;
+const HIC_PAIRS: usize = 900;
+const ORDINARY_PAIRS: usize = 2200;
 /// The batches are so many times as large as those of other jobs, which have fewer reads.
 const SCALE: u64 = 20;
 
@@ -38,7 +38,7 @@ pub fn order_instead(workload: &mut Workload) {
     let mut given = Given { libraries: Vec::new(), relative, writes_contacts: libraries > 0 && one_in(2) };
     workload.inputs.clear();
     for number in 0..libraries {
-        let pairs = Vec::from_iter((0..PAIRS / libraries).map(|_| draw_contact(&genome)));
+        let pairs = Vec::from_iter((0..HIC_PAIRS / libraries).map(|_| draw_contact(&genome)));
         let mut input = draw_scaled_lane(number, &pairs, true, spec, SCALE);
         while input.declared.kind == SourceKind::Stream {
             input = draw_scaled_lane(number, &pairs, true, spec, SCALE);
@@ -54,11 +54,14 @@ pub fn order_instead(workload: &mut Workload) {
     let order = |paths| OrderSpec { genomes: genomes(paths), has_hic, writes_contacts };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     if assembles {
-        let pairs = Vec::from_iter((0..PAIRS).map(|_| {
+        let pairs = Vec::from_iter((0..ORDINARY_PAIRS).map(|_| {
             let (contig, len) = (pick(&contigs), fastrand::usize(220..280));
             let insert = &contig[fastrand::usize(..=contig.len() - len)..][..len];
             [insert[..READ].to_vec(), reverse_complement(insert)[..READ].to_vec()]
         }));
+        // No other job has more ordinary pairs than there are of Hi-C. On the narrowest network, its time grows with its bytes.
+        let hic = if has_hic { HIC_PAIRS } else { 0 };
+        workload.relative_size = (ORDINARY_PAIRS + hic) as f32 / (HIC_PAIRS + hic) as f32;
         workload.inputs.push(draw_scaled_lane(libraries, &pairs, true, spec, SCALE));
         spec.task =
             if paths.is_empty() && !writes_contacts { Task::Assemble } else { Task::AssembleAlong(order(paths)) };

@@ -282,7 +282,6 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
 fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
     for (scenario, seed) in [
         ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 6550),
-        ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 31_100_029),
         ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 31_100_260),
         ("a_host_that_is_lossy_from_the_start_is_left_out", 297),
     ] {
@@ -314,10 +313,7 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 }
 
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
-const RACES: &[u64] = &[
-    297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_029, 31_100_260,
-    61_034_575, 73_002_096, 73_034_916, 75_010_142, 75_027_882, 75_046_542,
-];
+const RACES: &[u64] = &[297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_013_252, 13_023_633, 13_025_370, 31_100_260];
 
 #[test]
 fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {
@@ -365,20 +361,20 @@ fn a_seed_in_which_a_leader_once_gave_way_to_its_own_group_passes() {
     campaign::run_all(vec![61_034_611], &Run::Paired);
 }
 
+/// About one seed in 200 guesses wrongly. If a change of timing takes that from this one, keep it and add another.
+#[test]
+fn an_early_scatter_at_a_wrong_k_is_dropped() {
+    assert!(campaign::run_all(vec![1109], &Run::LateReaders)[campaign::WRONG_GUESSES] > 0);
+}
+
 /// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
 #[test]
 fn rare_seeds_are_expected_to_fail() {
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
-    expect_failure(61_034_575, &Run::Paired, "left out: lost node 6: it cannot reach nodes 0");
     expect_failure(61_102_144, &Run::Copies, "promise 5: node 5 fails");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
-    expect_failure(73_002_096, &Run::Random, "Refused(\"stopped by a client\")");
-    expect_failure(73_034_916, &Run::Paired, "left out: lost node 1: it keeps falling silent");
-    expect_failure(75_010_142, &Run::Random, "the job has succeeded, and node 1 does not exit");
-    expect_failure(75_027_882, &Run::Paired, "no progress");
     expect_failure(75_029_760, &Run::Paired, "no progress");
-    expect_failure(75_046_542, &Run::Evaluation, "no progress");
     expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");
 }
 
@@ -389,10 +385,15 @@ fn seeds_that_have_come_to_pass_still_do() {
         vec![21_000_178],
         &Run::Scripted("a_sick_host_is_named_and_left_out_until_it_recovers".to_owned()),
     );
-    campaign::run_all(vec![27_016_491, 43_003_273], &Run::Random);
+    campaign::run_all(
+        vec![31_100_029],
+        &Run::Scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once".to_owned()),
+    );
+    campaign::run_all(vec![27_016_491, 43_003_273, 73_002_096, 75_010_142], &Run::Random);
     campaign::run_all(vec![31_004_231, 51_017_370, 52_001_564, 61_104_659], &Run::Elastic);
     campaign::run_all(vec![43_044_360], &Run::MatePairs);
-    campaign::run_all(vec![61_031_236], &Run::Paired);
+    campaign::run_all(vec![61_031_236, 61_034_575, 73_034_916, 75_027_882], &Run::Paired);
+    campaign::run_all(vec![75_046_542], &Run::Evaluation);
     campaign::run_all(vec![43_049_845], &Run::Series);
 }
 

@@ -55,6 +55,8 @@ pub struct Workload {
     /// Whether each process has memory of its own size instead.
     has_unequal_memory: bool,
     pub send_budget: usize,
+    /// How many times as many reads it has as the largest usual job, and at least 1.
+    pub relative_size: f32,
 }
 
 pub struct Input {
@@ -183,6 +185,7 @@ impl Workload {
         let expected = assemble(&reads, &spec.options);
         let workload = Self {
             // A draw would give each seed that once found a bug other faults.
+            relative_size: 1.0,
             has_unequal_memory: !is_one_stream && reads.len().is_multiple_of(3),
             spec,
             hosts,

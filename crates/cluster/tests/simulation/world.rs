@@ -455,7 +455,8 @@ impl World {
 
     fn demand_progress(&mut self) {
         let waited = self.judge.now() - self.last_disturbed;
-        if !self.in_force.is_empty() || waited < RECOVERY_LIMIT {
+        let recovery_limit = RECOVERY_LIMIT.mul_f32(self.judge.workload.relative_size);
+        if !self.in_force.is_empty() || waited < recovery_limit {
             return;
         }
         let needs = Vec::from_iter(self.present_needs().chain(self.failed_for));
@@ -468,7 +469,7 @@ impl World {
         // Some users wait, some give their word, and the rest replace what is missing. A seed keeps its user.
         let user = self.judge.workload.reads.len() % 4;
         if user == 3 || self.failed_for.is_some() || !needs.iter().all(|it| it.is_for_nodes()) {
-            let limit = RECOVERY_LIMIT + 2 * self.judge.workload.pause_limit;
+            let limit = recovery_limit + 2 * self.judge.workload.pause_limit;
             assert!(waited < limit, "promise 5: the job lacks {needs:?}, and hangs at {:?}", self.place());
         } else {
             self.step_in(needs.iter().all(|&need| need >= Need::Witnesses) && self.forsaken.is_empty() && user == 1);

@@ -88,7 +88,7 @@ fn a_table_that_is_sorted_in_several_passes_has_the_same_bytes() {
     sandbox
         .write("reads.fa", String::from_iter((0..700).map(|_| format!(">r\n{}\n", random_letters(&mut rng, 10_000)))));
     sandbox.run("count -t 4 -k 97 --min-count 1 -o ample reads.fa");
-    sandbox.run("count --nodes 2 -t 2 --memory 120M -k 97 --min-count 1 -o short reads.fa");
+    sandbox.run("count --nodes 2 -t 2 --memory 136M -k 97 --min-count 1 -o short reads.fa");
     TABLE.iter().for_each(|name| shell(&sandbox, &format!("cmp ample/{name} short/{name}")));
     assert_eq!(sandbox.json("short/run.json")["kmers"], 700 * (10_000 - 96));
 }

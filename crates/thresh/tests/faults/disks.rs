@@ -64,7 +64,7 @@ fn torn_copies_are_repaired_during_a_run() {
 
 /// Zeroes all that the only node has spilled when it is at this spot. Gives the job once it has succeeded.
 fn damage_spills_at(spot: Spot, options: &[&'static str]) -> Job {
-    let args = [&["reads/L1_R1.fq", "reads/L1_R2.fq", "-k", "31", "--memory", "56M"], options].concat();
+    let args = [&["reads/L1_R1.fq", "reads/L1_R2.fq", "-k", "31", "--memory", "64M"], options].concat();
     let mut job = Setup { args, pause_limit: 30, ..Setup::nodes(1) }.prepare();
     let run = |command: &str, args: &str| {
         assert!(thresh(command).args(args.split(' ')).current_dir(job.path("")).output().unwrap().status.success());

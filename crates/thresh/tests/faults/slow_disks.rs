@@ -81,13 +81,20 @@ fn spilling(setup: Setup) -> Job {
     job
 }
 
+/// The workers spill most super-k-mers before a link's thread has to. But the pieces of a graph with all errors are spilled as they arrive.
 #[test]
 fn spills_that_stall_on_all_nodes_cost_no_epoch() {
     let mut job = spilling(Setup::nodes(4).without_stream());
+    job.setup.assembly = Assembly::Contigs;
+    job.setup.args.extend(["--unitigs", "-k", "31", "--min-count=1"]);
+    let holds = job.all().map(|node| (node, Spot::new(Phase::LINK, 0))).collect();
+    job.change(|script| script.holds = holds);
+    job.start_all();
+    job.all().for_each(|node| _ = job.await_hold(node));
     job.change(|script| script.disks = job.all().map(|node| (node, DiskFault::SpillingHangs)).collect());
     job.release_all();
-    job.start_all();
-    eventually("a spill stalls", || job.has_seen(&Event::DiskFailed(DiskFault::SpillingHangs)).then_some(()));
+    let has_stalled = |&node: &usize| job.events().contains(&(node, Event::DiskFailed(DiskFault::SpillingHangs)));
+    eventually("the spills of most nodes stall", || (job.all().filter(has_stalled).count() >= 3).then_some(()));
     // Longer than a link may be silent.
     std::thread::sleep(Duration::from_secs(6));
     job.change(|script| script.disks.clear());
