@@ -230,6 +230,7 @@ not in this repository, since the tests have taken their place.
 - [A job failed because the host of the second copy of its results had no room, though a third had](full-out-of-the-second-copy-fails-the-job.md)
 - [Nine tenths of a genome were lost when the errors of a deep molecule hid its peak](genome-is-lost-under-the-errors-of-a-deep-molecule.md)
 - [`--genome-size` did not keep three or four close subgenomes apart if they were heterozygous too](genome-size-does-not-settle-close-heterozygous-subgenomes.md)
+- [A glob after `--long-reads` keeps HiFi reads from being assembled by their overlaps (open)](glob-after-long-reads-skips-the-overlaps.md)
 - [A job that had lost most nodes before it began asked for `--gone`, and then still waited for them](gone-does-not-help-a-job-that-has-not-begun.md)
 - [Once a forced job had lost a node for good, no other could be restarted, even with `--gone`](gone-does-not-let-a-forced-node-rejoin.md)
 - [A job was not resumed without one of two files that were only named like mates](gone-file-named-like-a-mate-is-not-resumed.md)
@@ -583,6 +584,7 @@ not in this repository, since the tests have taken their place.
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
 - [Samples that shared a `--state-dir` under `srun` locked each other out](samples-that-share-a-state-folder-lock-each-other-out.md)
 - [Saved reads were open to all where modes are fixed](saved-reads-are-open-to-all-where-modes-are-fixed.md)
+- [A chromosome of very many contigs exceeds `--memory` (open)](scaffold-of-many-contigs-exceeds-memory.md)
 - [The completeness without errors flattered a collapsed repeat whose errors are as frequent as its variants](second-completeness-flatters-a-noisy-collapsed-repeat.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [The second of two hosts published again after its serving job had succeeded](second-host-marks-a-stopped-jobs-result-as-serving.md)
@@ -627,6 +629,7 @@ not in this repository, since the tests have taken their place.
 - [Some polyploids that are contaminated, thin or very uneven were still miscounted](some-polyploids-are-still-miscounted.md)
 - [Some sound CRAM stopped a job](some-sound-inputs-still-stop-a-job.md)
 - [Some variants of a deep molecule's copies were still lost](some-variants-of-a-molecules-copies-are-still-lost.md)
+- [Sorted reads that were dealt into two files are refused (open)](sorted-reads-dealt-into-two-files-are-refused.md)
 - [Other reads replace acknowledged ones once all manifests are damaged](sound-batches-are-unusable-once-all-manifests-are-damaged.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
 - [The sound end of a link was left out in place of one that had failed](sound-end-of-a-link-goes-in-place-of-a-failed-one.md)
