@@ -24,6 +24,8 @@ const STRONG_WINGS: f64 = 0.3;
 const WEAK_RATIO: f64 = 0.05;
 const WEAK_OVER_RIVAL: f64 = 1.7;
 const WEAK_WINGS: f64 = 0.4;
+/// In a large genome an end seldom has three partners. Its rival is then taken to have so many times the gain by chance.
+const UNSEEN_RIVAL: f64 = 2.0;
 
 /// Which joins a pass may make.
 #[derive(Clone, Copy)]
@@ -91,9 +93,10 @@ impl Layout<'_> {
         let (gain, rival) = (score * expected.gain, one.max(other) * expected.by_chance);
         let fullness = wings.fullness(ends, self.lens_of(ends)).unwrap_or(1.0);
         let least_strong = expected.least_over(STRONG_OVER_CHANCE).max(STRONG_OVER_RIVAL * rival);
-        let least_weak = WEAK_RATIO * expected.gain + WEAK_OVER_RIVAL * rival;
+        let assumed = if one.min(other) > 0.0 { 0.0 } else { UNSEEN_RIVAL * expected.by_chance };
+        let least_weak = WEAK_RATIO * expected.gain + WEAK_OVER_RIVAL * rival.max(assumed);
         let is_enough = gain >= least_strong && fullness >= STRONG_WINGS
-            || gain >= least_weak && fullness >= WEAK_WINGS && one.min(other) > 0.0 && self.setting.depth.is_ample();
+            || gain >= least_weak && fullness >= WEAK_WINGS && self.setting.depth.is_ample();
         if is_enough { score * fullness.min(1.0) } else { 0.0 }
     }
 
