@@ -104,6 +104,11 @@ This is scaled from 48 Mb on four nodes, and has not been measured. Placing send
 But **one node reads each FASTA file,** at about 350 MB/s on a busy machine, which is 45 s for a relative of 16 Gb. Slices of a plain file, or reading it during the assembly, would remove that.
 Nothing of these stages is saved, so a fault repeats them. The contacts, 2 GB, would be the thing to save.
 
+## A trial that was not taken
+
+`d2c86555` assumes a rival for an end that has fewer than three partners. That mended the broken chromosome among 2.2 Gb of contigs of pairs, but fused chromosomes in one of 22 small cases.
+The next thing to try is to sample the contacts more densely near the ends of the regions' scaffolds.
+
 ## In the simulator
 
 The first jobs had 2,200 ordinary pairs. Seed 21 then failed for want of progress, with no fault in force: on its narrow network the exchange of the sample took 59 of the 60 s that a job
