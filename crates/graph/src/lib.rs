@@ -29,6 +29,7 @@ mod clean;
 mod compact;
 mod contigs;
 mod end_record;
+mod fields;
 mod fragments;
 mod glue;
 mod graph;

@@ -13,6 +13,7 @@ use thresh_dna::Kmer;
 use thresh_rules::{Coverage, sort_key};
 use thresh_shuffle::{Record, Word};
 
+use crate::fields;
 use crate::sequence::{Sequence, SequenceBuf};
 
 /// The marks of a piece. A glued piece has those of both its parts.
@@ -83,10 +84,7 @@ impl<'a> Piece<'a> {
     pub fn read(words: &'a [Word]) -> Self {
         let word = |at: usize| u64::from_le_bytes(words[at]);
         let header = word(0);
-        let (mut rest, mut numbers) = (header >> FLAG_BITS, [0; 4]);
-        for (number, bits) in numbers.iter_mut().zip(NUMBER_BITS) {
-            (*number, rest) = (rest & ((1 << bits) - 1), rest >> bits);
-        }
+        let numbers = fields::unpack(header >> FLAG_BITS, NUMBER_BITS);
         let (start, [len, balanced, total, rarer]) =
             if numbers[0] == 0 { (5, [word(1), word(2), word(3), word(4)]) } else { (1, numbers) };
         let len = len as usize;
@@ -163,9 +161,7 @@ pub(crate) fn write(
 ) {
     let flags = u64::from(open[0]) | u64::from(open[1]) << 1 | u64::from(counts.is_carried) << CARRIED_SHIFT;
     let numbers = [len as u64, counts.balanced.into(), counts.total, counts.rarer];
-    let fields = numbers.into_iter().zip(NUMBER_BITS);
-    if fields.clone().all(|(number, bits)| number >> bits == 0) {
-        let packed = fields.rev().fold(0, |packed, (number, bits)| packed << bits | number);
+    if let Some(packed) = fields::pack(numbers, NUMBER_BITS) {
         out.push((packed << FLAG_BITS | flags).to_le_bytes());
     } else {
         out.push(flags.to_le_bytes());

@@ -7,10 +7,11 @@ use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
 use thresh_pool::Reservation;
 use thresh_rules::piles::Piling;
-use thresh_shuffle::{Record, RecordBuckets, Word};
+use thresh_shuffle::{Record, RecordBuckets, Word, take_words};
 
 use super::marks::Entry;
 
+const KEY_BYTES: usize = size_of::<u32>();
 const LEVELS_PER_WORD: usize = 16;
 const LEAST_SLOTS: usize = 1 << 12;
 /// The tables of all threads take at most one part in so many of the pool.
@@ -25,10 +26,17 @@ pub(super) struct Header {
     pub origin: usize,
     /// The number of the batch.
     pub batch: usize,
-    /// The number of marks.
+    /// The number of keys.
     len: usize,
-    /// Whether each mark comes once, with its count. Otherwise a satellite would flood the owners of its few marks.
+    /// Whether each key stands for a [run](runs) of equal marks. A byte for the length of each then follows the keys.
     is_counted: bool,
+}
+
+impl Header {
+    /// The words of the list that follow it.
+    fn words(self) -> usize {
+        (self.len * (KEY_BYTES + usize::from(self.is_counted))).div_ceil(size_of::<Word>())
+    }
 }
 
 impl Record<'_> for Header {
@@ -44,42 +52,52 @@ impl Record<'_> for Header {
     }
 }
 
-/// Appends the list of some entries, which are sorted if they are to be counted.
-pub(super) fn write_list(origin: usize, batch: usize, (entries, is_counted): (&[Entry], bool), out: &mut Vec<Word>) {
-    let word = |low: u32, high: u32| (u64::from(high) << 32 | u64::from(low)).to_le_bytes();
+/// The runs of equal marks in some entries, as far as a byte holds their lengths.
+#[inline(always)]
+fn runs(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    entries.chunk_by(|a, b| a.key == b.key).flat_map(|same| same.chunks(u8::MAX.into()))
+}
+
+/// Appends the list of some entries, in whichever form is shorter.
+pub(super) fn write_list(origin: usize, batch: usize, entries: &[Entry], out: &mut Vec<Word>) {
+    let changes = entries.windows(2).filter(|pair| pair[0].key != pair[1].key).count();
+    let is_counted = (KEY_BYTES + 1) * (changes + 1) < KEY_BYTES * entries.len();
+    let header =
+        Header { origin, batch, len: if is_counted { runs(entries).count() } else { entries.len() }, is_counted };
+    header.write(out);
+    let start = out.len();
+    out.resize(start + header.words(), Word::default());
+    let (keys, lengths) = out[start..].as_flattened_mut().split_at_mut(KEY_BYTES * header.len);
+    let keys = keys.as_chunks_mut().0.iter_mut();
     if is_counted {
-        let marks = entries.chunk_by(|a, b| a.key == b.key);
-        Header { origin, batch, len: marks.clone().count(), is_counted }.write(out);
-        out.extend(marks.map(|same| word(same[0].key, same.len() as u32)));
+        for ((key, length), run) in keys.zip(lengths).zip(runs(entries)) {
+            (*key, *length) = (run[0].key.to_le_bytes(), run.len() as u8);
+        }
     } else {
-        let (pairs, rest) = entries.as_chunks();
-        Header { origin, batch, len: entries.len(), is_counted }.write(out);
-        out.extend(pairs.iter().map(|[a, b]| word(a.key, b.key)).chain(rest.iter().map(|it| word(it.key, 0))));
+        keys.zip(entries).for_each(|(key, entry)| *key = entry.key.to_le_bytes());
     }
 }
 
-/// A list as it is read, in halves of words.
+/// A list as it is read.
 #[derive(Clone, Copy)]
-struct List<'a>(Header, &'a [[u8; 4]]);
+struct List<'a>(Header, &'a [u8]);
 
 impl<'a> List<'a> {
     fn read_all(mut words: &'a [Word]) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
             let header = (!words.is_empty()).then(|| Header::take(&mut words))?;
-            let halves = header.len << usize::from(header.is_counted);
-            Some(Self(header, &words.split_off(..halves.div_ceil(2))?.as_flattened().as_chunks().0[..halves]))
+            Some(Self(header, take_words(&mut words, header.words()).as_flattened()))
         })
     }
 
     /// Visits the position, the key and the count of each mark.
     #[inline(always)]
     fn for_each(self, mut visit: impl FnMut(usize, u32, u32)) {
-        let number = u32::from_le_bytes;
+        let (keys, lengths) = self.1.split_at(KEY_BYTES * self.0.len);
+        let keys = keys.as_chunks().0.iter().map(|&key| u32::from_le_bytes(key)).enumerate();
         match self.0.is_counted {
-            true => {
-                (0..).zip(self.1.as_chunks().0).for_each(|(at, &[key, count])| visit(at, number(key), number(count)))
-            }
-            false => (0..).zip(self.1).for_each(|(at, &key)| visit(at, number(key), 1)),
+            true => keys.zip(lengths).for_each(|((at, key), &length)| visit(at, key, length.into())),
+            false => keys.for_each(|(at, key)| visit(at, key, 1)),
         }
     }
 }
@@ -92,7 +110,7 @@ impl Answer<'_> {
     pub fn apply(&self, entries: &[Entry], levels: &mut [u8]) {
         let level = |at: usize| self.1.as_flattened()[at / 2] >> (at % 2 * 4) & 15;
         if self.0.is_counted {
-            for (at, same) in entries.chunk_by(|a, b| a.key == b.key).enumerate() {
+            for (at, same) in runs(entries).enumerate() {
                 same.iter().for_each(|entry| levels[entry.number as usize] |= level(at));
             }
         } else {
@@ -109,7 +127,7 @@ impl<'a> Record<'a> for Answer<'a> {
 
     fn take(words: &mut &'a [Word]) -> Self {
         let header = Header::take(words);
-        Self(header, words.split_off(..header.len.div_ceil(LEVELS_PER_WORD)).expect("a record is never cut short"))
+        Self(header, take_words(words, header.len.div_ceil(LEVELS_PER_WORD)))
     }
 }
 
@@ -231,12 +249,15 @@ mod tests {
             (fastrand::Rng::with_seed(1), Piling::new(&Spectrum::default(), 1), HashMap::new());
         let mut entry = |number| Entry { key: mix(rng.u64(..1 << 16) >> rng.u32(..16)) as u32, number };
         let mut batches = Vec::from_iter((0..100).map(|len| Vec::from_iter((0..=11 * len).map(&mut entry))));
+        batches[98].iter_mut().step_by(3).for_each(|entry| entry.key = 7);
+        batches[97].iter_mut().for_each(|entry| entry.key = entry.number / 4);
         batches.iter_mut().step_by(2).for_each(|entries| entries.sort_unstable());
         batches.iter().flatten().for_each(|entry| *counts.entry(entry.key).or_default() += 1);
         Team::run_in_memory(1, 1, |team| {
             for most_slots in [LEAST_SLOTS, usize::MAX] {
                 let (lists, mut words) = (RecordBuckets::new(1, team.pool()), Vec::new());
-                (0..).zip(&batches).for_each(|(at, entries)| write_list(0, at, (entries, at % 2 == 0), &mut words));
+                (0..).zip(&batches).for_each(|(at, entries)| write_list(0, at, entries, &mut words));
+                assert!((2..50).contains(&List::read_all(&words).filter(|list| list.0.is_counted).count()));
                 lists.append(0, &words).unwrap();
                 let mut levels = Vec::from_iter(batches.iter().map(|entries| vec![0; entries.len()]));
                 let mut counter = Counter { most_slots, ..Counter::new(team, piling) };

@@ -59,10 +59,9 @@ impl Marks {
         marks * size_of::<(u32, Entry)>() + buckets * size_of::<usize>()
     }
 
-    /// The entries of one bucket, and whether it is *crowded*. One mark then has many of them, and they are sorted by key.
-    pub fn bucket(&self, bucket: usize) -> (&[Entry], bool) {
-        let entries = &self.entries[self.range(bucket)];
-        (entries, entries.len() > 16 + 3 * self.entries.len() / self.ends.len() / 2)
+    /// The entries of one bucket. If one mark has many of them they are sorted by key, or a satellite would flood its owner.
+    pub fn bucket(&self, bucket: usize) -> &[Entry] {
+        &self.entries[self.range(bucket)]
     }
 
     fn range(&self, bucket: usize) -> Range<usize> {
@@ -110,9 +109,10 @@ impl Marks {
             // The processor does not follow so many streams by itself.
             prefetch(self.entries.as_ptr().wrapping_add(*end).wrapping_byte_add(64));
         }
+        let crowded = 16 + 3 * self.entries.len() / buckets / 2;
         for bucket in 0..buckets {
-            if self.bucket(bucket).1 {
-                let range = self.range(bucket);
+            let range = self.range(bucket);
+            if range.len() > crowded {
                 self.entries[range].sort_unstable();
             }
         }

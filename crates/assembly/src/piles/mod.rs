@@ -110,8 +110,7 @@ fn send_lists(context: &Context, kept: &KeptMarks, missing: &[usize]) -> Result<
     let ([lists], []) = together(team, [layout], |[channel]| {
         let send = |batch, marks: &Marks| {
             scanned.lock().insert(batch);
-            let mut filled =
-                missing.iter().map(|&it| marks.bucket(it)).zip(&ids).filter(|(list, _)| !list.0.is_empty());
+            let mut filled = missing.iter().map(|&it| marks.bucket(it)).zip(&ids).filter(|(list, _)| !list.is_empty());
             channel.with_outbox(|outbox| {
                 filled.try_for_each(|(list, &id)| {
                     outbox.send_written(id, |out| write_list(team.rank(), batch, list, out))
@@ -200,7 +199,7 @@ fn send_to_piles(
             });
             levels.clear();
             levels.resize(marks.middles.len(), 0);
-            Answer::read_all(answers.as_chunks().0).for_each(|it| it.apply(marks.bucket(it.0.origin).0, levels));
+            Answer::read_all(answers.as_chunks().0).for_each(|it| it.apply(marks.bucket(it.0.origin), levels));
             channel.with_outbox(|outbox| send_thin(stretches, &marks.middles, levels, piling, outbox))
         })?;
         Ok([])

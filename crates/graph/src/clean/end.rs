@@ -6,6 +6,7 @@ use thresh_exchange::Result;
 use thresh_shuffle::{BucketId, Compact, Outbox, Record, Word};
 
 use super::message::{Address, Edge, EndId, Path};
+use crate::fields;
 use crate::junction::JunctionSide;
 use crate::piece::{Counts, Piece};
 use crate::sequence::gc_bases_in;
@@ -24,7 +25,12 @@ pub(super) const GONE: u8 = 1 << 6;
 pub(super) const CYCLE: u8 = 1 << 7;
 
 /// The usual length of a record in words, beside its junction.
-pub(super) const RECORD_WORDS: usize = 3;
+pub(super) const RECORD_WORDS: usize = 2;
+/// The bits of its first word for the flags, the store, the number and the far table.
+const ADDRESS_BITS: [u32; 4] = [5, 21, 17, 21];
+/// Those of its second for the k-mers, the G and C, and the balanced, rarer and total counts. If any number does not fit, that
+/// word is zero, and all of them follow the junction.
+const PATH_BITS: [u32; 5] = [10, 10, 10, 16, 18];
 
 /// An end takes 28 bytes. If its edge has changed or does not fit, `kmers` is zero, and `total` is the position of the edge
 /// in a list of the table.
@@ -121,16 +127,13 @@ impl End {
         for (end, JunctionSide { junction, enters, palindrome }) in sides.into_iter().enumerate() {
             let flags = [(enters, ENTERS), (palindrome, PALINDROME), (counts.is_carried, CARRIED)];
             let flags = flags.into_iter().fold(bases[end], |all, (is_set, flag)| all | (u8::from(is_set) * flag));
-            let head = EndId { number: first.number + end as u32, ..first }.with(flags.into());
-            let path = Path { kmers: (len + 1 - k) as u64, gc_bases: all_gc - gc_bases_in(junction.0), counts };
-            let (short, far) =
-                ([counts.balanced.into(), counts.rarer, path.gc_bases, path.kmers], tables[end ^ 1].into());
+            let address = [flags.into(), first.store, first.number + end as u32, tables[end ^ 1]].map(u64::from);
+            let (kmers, gc_bases) = ((len + 1 - k) as u64, all_gc - gc_bases_in(junction.0));
+            let path = [kmers, gc_bases, counts.balanced.into(), counts.rarer, counts.total];
             outbox.send_written(tables[end], |out| {
-                if short.into_iter().fold(counts.total >> 16, |all, number| all | number) >> 16 == 0 {
-                    let short = short.into_iter().fold(0, |all, number| all << 16 | number);
-                    ([head, counts.total << 32 | far, short], junction).write(out);
-                } else {
-                    ([head, far, 0], junction, Compact(path)).write(out);
+                match fields::pack(address, ADDRESS_BITS).zip(fields::pack(path, PATH_BITS)) {
+                    Some(words) => (words, junction).write(out),
+                    None => ([0; RECORD_WORDS], junction, Compact((address, path))).write(out),
                 }
             })?;
         }
@@ -140,23 +143,27 @@ impl End {
     /// Reads such a record, and also gives the junction.
     #[inline]
     pub fn take<const W: usize>(words: &mut &[Word], listed: &mut Vec<ListedEdge>) -> (Self, Kmer<W>) {
-        let ([head, wide, short], junction): ([u64; RECORD_WORDS], Kmer<W>) = Record::take(words);
-        let (id, flags) = EndId::split(head);
+        let ([address, path], junction): ([u64; RECORD_WORDS], Kmer<W>) = Record::take(words);
+        let ([flags, store, number, far_table], [kmers, gc_bases, balanced, rarer, total]) = match path {
+            0 => Compact::take(words).0,
+            _ => (fields::unpack(address, ADDRESS_BITS), fields::unpack(path, PATH_BITS)),
+        };
         let mut end = Self {
-            id,
-            far_table: wide as BucketId,
-            total: (wide >> 32) as u32,
-            kmers: short as u16,
-            gc_bases: (short >> 16) as u16,
-            rarer: (short >> 32) as u16,
-            balanced: (short >> 48) as u16,
+            id: EndId { store: store as BucketId, number: number as u32 },
+            far_table: far_table as BucketId,
+            total: total as u32,
+            kmers: kmers as u16,
+            gc_bases: gc_bases as u16,
+            rarer: rarer as u16,
+            balanced: balanced as u16,
             flags: flags as u8,
             junction_gc: gc_bases_in(junction.0) as u8,
             kinds: [0; 2],
         };
-        if end.kmers == 0 {
-            end.total = listed.len() as u32;
-            listed.push(Edge { path: Compact::take(words).0, far: end.first_far() }.into());
+        if (total >> u16::BITS | kmers | gc_bases | rarer | balanced) >> u16::BITS != 0 {
+            let counts = Counts { total, rarer, balanced: balanced as u32, is_carried: end.has(CARRIED) };
+            (end.kmers, end.total) = (0, listed.len() as u32);
+            listed.push(Edge { path: Path { kmers, gc_bases, counts }, far: end.first_far() }.into());
         }
         (end, junction)
     }

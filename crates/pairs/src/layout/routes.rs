@@ -1,10 +1,10 @@
-//! Lets the ends learn their [`Route`]s. Each hop is one exchange, in which only the routes travel that have changed.
+//! Lets the ends learn their [`Route`]s. Each hop is one exchange, in which only what has changed in the routes travels.
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigEnd;
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::{ConnectedEnd, Role, Route, TOLD_ANCHORS, first_to_each};
-use thresh_shuffle::{Bucket, Outbox, Record, Word, all_to_all};
+use thresh_shuffle::{Bucket, Outbox, Record, Word, all_to_all, take_words};
 
 use super::anchors::{Connected, Sides};
 use super::connect::Layout;
@@ -14,26 +14,32 @@ use crate::end_lists::EndLists;
 use crate::setting::{END_BITS, Setting, place_of};
 
 /// A route on its way from a neighbour to an end, which is given by the lowest [`END_BITS`] of its number.
-struct Told {
+struct Told<'a> {
     to: u64,
     from: UnitigEnd,
-    route: Route,
+    /// The route begins with so many anchors of the one that was told before. Most hops only add one.
+    kept: usize,
+    /// The anchors that follow those.
+    added: &'a [Word],
 }
 
-impl Record<'_> for Told {
+/// The bits that a number of anchors takes.
+const COUNT_BITS: u32 = TOLD_ANCHORS.ilog2() + 1;
+
+impl<'a> Record<'a> for Told<'a> {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        let anchors = self.route.0.iter().filter(|&&word| word != 0).count();
-        let head = (self.from.number() << END_BITS | lowest(self.to, END_BITS)) << 3 | anchors as u64;
-        out.extend_from_slice(&entry(head, self.route));
-        out.truncate(out.len() + anchors - TOLD_ANCHORS);
+        let ends = self.from.number() << END_BITS | lowest(self.to, END_BITS);
+        ((ends << COUNT_BITS | self.kept as u64) << COUNT_BITS | self.added.len() as u64).write(out);
+        out.extend_from_slice(self.added);
     }
 
     #[inline]
-    fn take(words: &mut &[Word]) -> Self {
+    fn take(words: &mut &'a [Word]) -> Self {
         let head = u64::take(words);
-        let route = Route(std::array::from_fn(|at| if at < head as usize % 8 { u64::take(words) } else { 0 }));
-        Self { to: head >> 3, from: UnitigEnd::from_number(head >> (3 + END_BITS)), route }
+        let [kept, added] = [head >> COUNT_BITS, head].map(|bits| lowest(bits, COUNT_BITS) as usize);
+        let to = head >> (2 * COUNT_BITS);
+        Self { to, from: UnitigEnd::from_number(to >> END_BITS), kept, added: take_words(words, added) }
     }
 }
 
@@ -99,10 +105,12 @@ impl Layout<'_> {
 
 /// Notes the routes that have arrived for the unitigs from `first_id` on, and visits the places of their ends.
 fn receive(routes: &mut EndLists, first_id: u64, arrived: &Bucket, mut on_told: impl FnMut(usize)) {
-    arrived.records().for_each(|Told { to, from, route }| {
+    arrived.records().for_each(|Told { to, from, kept, added }| {
         let place = place_of(to, first_id);
         let entries = routes.get_mut(UnitigEnd::at_place(first_id, place)).as_chunks_mut().0;
-        entries[find(entries, from).expect("both ends have each connection")] = entry(from.number(), route);
+        let rest = &mut entries[find(entries, from).expect("both ends have each connection")][1 + kept..];
+        rest.fill(Word::default());
+        rest[..added.len()].copy_from_slice(added);
         on_told(place);
     });
 }
@@ -123,10 +131,13 @@ fn tell(
     let by = own.judge(connected, Some(routes)).choice().map(|at| &connections[at]);
     let route = by.map_or(Route::NONE, |by| own.rules.route(end, by, told(routes, end, by.neighbour)));
     let known = routes.get_mut(end).first_chunk_mut().expect("an anchor with connections has entries");
-    if std::mem::replace(known, entry(0, route)) == entry(0, route) {
+    let new = entry(0, route);
+    let earlier = std::mem::replace(known, new);
+    if earlier == new {
         return Ok(());
     }
-    first_to_each(behind)
-        .map(|at| behind[at].neighbour)
-        .try_for_each(|to| setting.send(outbox, to.unitig(), &Told { to: to.number(), from: end.opposite(), route }))
+    let anchors = &new[1..][..route.0.iter().filter(|&&word| word != 0).count()];
+    let kept = anchors.iter().zip(&earlier[1..]).take_while(|(new, earlier)| new == earlier).count();
+    let told = |to: UnitigEnd| Told { to: to.number(), from: end.opposite(), kept, added: &anchors[kept..] };
+    first_to_each(behind).map(|at| behind[at].neighbour).try_for_each(|to| setting.send(outbox, to.unitig(), &told(to)))
 }
