@@ -39,13 +39,13 @@ The last host was stolen from for 21 s of the tail, was still in the step before
 - **The copies of checkpoints were still waited for,** twelve steps later or when they replaced others. One slow sender then held all hosts for 4.2 and 2.3 s, and for 4.9 and 2.7 s in the second run.
 - **Shares followed noise.** In recruiting, hosts received from 31 to 1,071 MB, where the mean was 565. The one with the most was then last in several steps.
 - **The early scatter waits for its slowest sender and receiver.** It took 10.9 and 18.5 s, of which the median host worked for 5.9 and 7.8. In the waves that followed, two fifths of the cores were idle.
-- **One host sat idle for 7 s** in one step, whose slowest sender had been stopped for 2 s just before. That sender had 1,439 time-outs of TCP in the run, so its back-off is the likely cause.
+- **One host sat idle for 7 s** in one step, whose slowest sender had most of its time stolen. That sender had some 1,400 time-outs of TCP by then, so its back-off is the likely cause.
 
 A third run lost a host in cleaning, and was not run to its end. The verdict took 2.5 s, the new links 0.8, and ingest and restoring 2.0.
 
 ## What cannot work
 
-The 139 steps after counting took 71 and 67 s. The median host worked for 12.5 of them, and the slowest host of each step for 41 and 40 in all. These figures replay the two runs without some hosts, and leave out what that would cost.
+The 139 steps after counting took 71 and 64 s. The median host worked for 12.5 of them, and the slowest host of each step for 41 and 40 in all. These figures replay the two runs without some hosts, and leave out what that would cost.
 
 | Left out after counting | None | 5% | 10% | 20% | 33% | 50% |
 |---|---|---|---|---|---|---|
