@@ -159,3 +159,16 @@ A panel runs each accession on one host, where `assemble` starts up to eight nod
 
 The rates for the processors were fitted to two jobs on 32 quiet cores: 1,044 s for the first row in ample memory, and 132 s for `plant` at 100 Mb and 40x. Those for `--unitigs` and for further rounds are scaled from small runs.
 A machine with AVX-512 and four threads took about two thirds of the planned time. The tenth that spilling adds is left out.
+
+## A count
+
+`--count` adds the number of k-mers in the table to the model, since sorting them takes most of the memory. A plan cannot see how many are repeats, so it assumes a repetitive genome. A table of a genome without repeats is up to twice as large.
+The rates were fitted to six runs of `plant` at 13x and 40x. These are runs at 25x and 40 Mb on three nodes, with a fresh seed. Each cell has the plan and the run, in MB or seconds, for all nodes together.
+
+| Options | Memory | Sent | CPU | Disk | Table |
+|---|---|---|---|---|---|
+| None | 1,528 / 1,356 | 1,197 / 1,296 | 13.0 / 15.8 | 532 / 527 | 223 / 220 |
+| `-k 51` | 2,269 / 1,837 | 1,370 / 1,493 | 16.8 / 18.5 | 532 / 527 | 493 / 476 |
+| `--min-count 1` | 2,437 / 1,990 | 1,576 / 1,674 | 17.6 / 20.9 | 532 / 527 | 510 / 473 |
+
+What a count spills is taken from the model of an assembly, and was not measured.

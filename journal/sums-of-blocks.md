@@ -34,6 +34,6 @@ The 1.1 MB are the end of KMC's index, which is compared on opening. A gene read
 A merge now keeps as many inputs open as a quarter of its descriptors. For 64 tables of 10 Mb, opens and stats fell from 837,000 to 20,300, with the same matrix.
 Two tests then showed that a table which is moved or replaced during the merge no longer failed it. So the end of the merge compares the inodes. Doing that, and the look for missing inputs, by a plain `stat` left **12,000**, on smaller tables.
 
-The aim was 10,000. What is left is seven guarded walks for each table, through a path of four folders, and does not grow with the tables. One guard for a whole folder would save half of it.
+The aim was 10,000. What was left is seven guarded walks for each table, through a path of four folders, and does not grow with the tables. A walk asked twice for the status of each name. Asking once leaves **9,465**, and 10,388 through five folders.
 
 **Not done.** A merge still searches each input for both ends of each range, in about 20 small reads. The sums could give those places at once.

@@ -52,7 +52,9 @@ pub use drafts::Drafts;
 pub use failure::{is_disk_failure, is_lost_server, reworded};
 pub use first_names::FirstNames;
 pub use first_out::FirstOut;
-pub use links::{ensure_may_follow, has_unknown_link, heed_indirect_input, open_input, open_to_read, read_text};
+pub use links::{
+    ensure_may_follow, hand_out, has_unknown_link, heed_indirect_input, open_input, open_to_read, read_text,
+};
 pub use lists::ListFile;
 pub use lock::{Access, Lock};
 pub use mount::Mount;

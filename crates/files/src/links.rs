@@ -74,6 +74,13 @@ pub fn read_text(path: impl AsRef<Path>) -> io::Result<String> {
     open_input(path).and_then(io::read_to_string)
 }
 
+/// Makes a file that is the user's from then on, and the folders above it. Its name must be free. A script can be run.
+pub fn hand_out(path: &Path, content: &[u8]) -> io::Result<()> {
+    let (parent, name) = crate::folder::split(path)?;
+    let mode = if content.starts_with(b"#!") { 0o777 } else { 0o666 };
+    Folder::named_or_new(parent)?.create(&name, mode, content).map(drop)
+}
+
 /// Fails where [`open_input`] would refuse a link, but opens nothing.
 pub fn ensure_may_follow(path: &Path) -> io::Result<()> {
     walk(path, Aim::Reading).map(drop)
@@ -148,7 +155,7 @@ fn walk_and_look(
         place.name = name;
         of_site.retain(|&(_, following)| following <= names.len());
         let mut reached = place.reach(if of_site.is_empty() { aim } else { Aim::Reading })?;
-        let found = reached.metadata()?;
+        let mut found = reached.metadata()?;
         if found.uid() == geteuid().as_raw() {
             let is_named =
                 |link: &Link, following| found.is_dir() && following == names.len() && link.stands_for(&place);
@@ -184,10 +191,8 @@ fn walk_and_look(
             // A link in /proc leads to what a process has open, and that need have no name. Only the system can follow it.
             foreign.iter().rev().try_for_each(|link| link.refuse_unless(false))?;
             reached = place.open_name(OFlags::empty())?;
-            if link.target.is_absolute()
-                && !link.target.starts_with("/proc")
-                && aim == Aim::Reading
-                && reached.metadata()?.is_file()
+            found = reached.metadata()?;
+            if link.target.is_absolute() && !link.target.starts_with("/proc") && aim == Aim::Reading && found.is_file()
             {
                 audience = audience.min(walk(&link.target, aim).map_or(Audience::All, |(_, _, audience)| audience));
             }
@@ -202,7 +207,6 @@ fn walk_and_look(
                 audience = audience.min(Audience::Group);
             }
         }
-        let found = reached.metadata()?;
         if place.is_behind_unknown_link {
             audience = audience.min(Audience::with(right, &found));
         }

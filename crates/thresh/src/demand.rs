@@ -42,13 +42,19 @@ const TRAFFIC_FOR_UNITIGS: Rates = Rates(1.06, 3.0);
 const CPU: Rates = Rates(19.0, 270.0);
 const CPU_FOR_UNITIGS: Rates = Rates(17.0, 60.0);
 /// The same for HiFi reads alone, which `journal/hifi.md` has measured. Their traffic is that of a genome of young repeats.
-const MEMORY_FOR_HIFI: f64 = 0.4;
-const DISK_FOR_HIFI: f64 = 0.15;
-const TRAFFIC_FOR_HIFI: f64 = 2.3;
-const CPU_FOR_HIFI: f64 = 32.0;
-const PASSES_FOR_HIFI: f64 = 2.0;
+const NEEDS_OF_HIFI: Needs =
+    Needs { memory: 0.4, disk: 0.15, traffic: 2.3, cpu_nanoseconds: 32.0, passes: 2.0, results: 0.0 };
 /// What one node needs for their graph, for each base of a haplotype.
 const GRAPH_OF_HIFI: f64 = 0.085;
+/// What a table needs for each base of the reads, and for each byte that is sorted.
+const MEMORY_FOR_TABLE: (f64, f64) = (0.55, 1.5);
+const CPU_FOR_TABLE: (f64, f64) = (9.0, 8.0);
+/// The bytes of super-k-mers for each base, and what comes on top if that is divided by k.
+const SCATTERED: (f64, f64) = (0.42, 15.5);
+/// The distinct k-mers for each base of a genome of repeats, and what each base of k adds to that.
+const DISTINCT_SHARE: (f64, f64) = (0.35, 0.0055);
+/// Each error in the reads makes k singletons.
+const ERROR_RATE: f64 = 0.0011;
 /// What is spilled, as a share of the liked pool, for each time that this is larger than the real one. That share has a limit.
 const SPILLED_PER_SHORTFALL: f64 = 0.11;
 const MOST_SPILLED: f64 = 3.0;
@@ -61,6 +67,29 @@ const PASSES: f64 = 4.0;
 const PASSES_FOR_PILES: f64 = 2.0;
 /// A sample that is read less deeply than this has no piles.
 const LEAST_PILED_COVERAGE: f64 = 20.0;
+
+/// What all nodes need together, for each base of the reads. Sizes are in bytes.
+#[derive(Clone, Copy)]
+pub struct Needs {
+    /// The most that they hold at one time.
+    pub memory: f64,
+    /// The most that they have on disk besides their batches, if they have enough memory.
+    pub disk: f64,
+    /// What they send to the owners of k-mers and unitigs, themselves included.
+    pub traffic: f64,
+    pub cpu_nanoseconds: f64,
+    /// The number of times that they read the saved batches.
+    passes: f64,
+    pub results: f64,
+}
+
+impl Needs {
+    /// All that goes to and from disk, but for the writing of batches and checkpoints. One copy of the reads takes so many `saved` bytes.
+    pub fn further_bytes_moved(self, bases: u64, saved: u64, spilled: u64) -> u64 {
+        let of_spills = (1.0 + READS_PER_SPILLED_BYTE) * spilled as f64;
+        (self.passes * saved as f64 + of_spills + self.results * bases as f64) as u64
+    }
+}
 
 /// What is known or assumed of the genome.
 #[derive(Clone, Copy, Serialize)]
@@ -124,36 +153,39 @@ impl Genome {
         }
     }
 
-    /// The most that the nodes hold at one time, for each base of the reads.
-    pub fn memory_per_base(self, options: &Options) -> f64 {
-        if self.has_hifi_alone {
-            return MEMORY_FOR_HIFI;
+    /// What its assembly needs.
+    pub fn needs(self, options: &Options) -> Needs {
+        let [memory, disk, traffic, cpu] = match options.unitigs {
+            true => [MEMORY_FOR_UNITIGS, DISK_FOR_UNITIGS, TRAFFIC_FOR_UNITIGS, CPU_FOR_UNITIGS],
+            false => [MEMORY, DISK, TRAFFIC, CPU],
         }
-        self.per_base(if options.unitigs { MEMORY_FOR_UNITIGS } else { MEMORY })
+        .map(|rates| self.per_base(rates));
+        let of_piles = if self.coverage < LEAST_PILED_COVERAGE { 0.0 } else { PASSES_FOR_PILES };
+        let of_short_reads = Needs {
+            memory,
+            disk,
+            traffic: (1.0 + self.earlier_traffic) * traffic,
+            cpu_nanoseconds: self.work_of_rounds() * cpu,
+            passes: if options.unitigs { 1.0 } else { PASSES + of_piles },
+            results: self.per_base(RESULTS),
+        };
+        if self.has_hifi_alone { Needs { results: of_short_reads.results, ..NEEDS_OF_HIFI } } else { of_short_reads }
     }
 
-    /// The most that the nodes have on disk besides their batches if they have enough memory, for each base of the reads.
-    pub fn disk_per_base(self, options: &Options) -> f64 {
-        if self.has_hifi_alone {
-            return DISK_FOR_HIFI;
+    /// What a table of its k-mers needs. Most of that goes with their number, since they are sorted.
+    pub fn needs_of_table(self, k: usize, has_singletons: bool) -> Needs {
+        let (record_bytes, k) = ((1 + k.div_ceil(32)) as f64 * 8.0, k as f64);
+        let of_genome = (DISTINCT_SHARE.0 + DISTINCT_SHARE.1 * k).min(1.0) * (1.0 + 2.0 * self.heterozygosity * k);
+        let kmers = (of_genome / self.coverage + f64::from(has_singletons) * ERROR_RATE * k).min(1.0);
+        let sorted = kmers * record_bytes;
+        Needs {
+            memory: MEMORY_FOR_TABLE.0 + MEMORY_FOR_TABLE.1 * sorted,
+            disk: 0.0,
+            traffic: SCATTERED.0 + SCATTERED.1 / k + sorted,
+            cpu_nanoseconds: CPU_FOR_TABLE.0 + CPU_FOR_TABLE.1 * sorted,
+            passes: 1.0,
+            results: kmers * (k + 1.0) / 4.0,
         }
-        self.per_base(if options.unitigs { DISK_FOR_UNITIGS } else { DISK })
-    }
-
-    /// What the nodes send to the owners of k-mers and unitigs, themselves included, for each base of the reads.
-    pub fn traffic_per_base(self, options: &Options) -> f64 {
-        if self.has_hifi_alone {
-            return TRAFFIC_FOR_HIFI;
-        }
-        (1.0 + self.earlier_traffic) * self.per_base(if options.unitigs { TRAFFIC_FOR_UNITIGS } else { TRAFFIC })
-    }
-
-    /// The processor time of all nodes, for each base of the reads.
-    pub fn cpu_seconds_per_base(self, options: &Options) -> f64 {
-        if self.has_hifi_alone {
-            return CPU_FOR_HIFI / 1e9;
-        }
-        self.work_of_rounds() * self.per_base(if options.unitigs { CPU_FOR_UNITIGS } else { CPU }) / 1e9
     }
 
     /// What one node must hold of the graph of so many bases of reads, since it cannot be spilled.
@@ -169,17 +201,6 @@ impl Genome {
         let of_index = if nodes > 2 { SPILLED_INDEX.0 * (shortfall / SPILLED_INDEX.1).min(1.0) } else { 0.0 };
         let share = (SPILLED_PER_SHORTFALL * shortfall + of_index).min(MOST_SPILLED);
         (self.work_of_rounds() * liked as f64 * share) as u64
-    }
-
-    /// All that goes to and from disk, but for the writing of batches and checkpoints. One copy of the reads takes so many `saved` bytes.
-    pub fn further_bytes_moved(self, bases: u64, saved: u64, spilled: u64, options: &Options) -> u64 {
-        let passes = match options.unitigs {
-            true => 1.0,
-            false if self.has_hifi_alone => PASSES_FOR_HIFI,
-            false => PASSES + if self.coverage < LEAST_PILED_COVERAGE { 0.0 } else { PASSES_FOR_PILES },
-        };
-        let results = bases as f64 * self.per_base(RESULTS);
-        (passes * saved as f64 + (1.0 + READS_PER_SPILLED_BYTE) * spilled as f64 + results) as u64
     }
 
     /// The work of the job, as a multiple of that with one round. A further round adds a third as much to it as to the traffic.

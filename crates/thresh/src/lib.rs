@@ -3,7 +3,7 @@
 //! | Modules | What they are for |
 //! |---|---|
 //! | `launch`, `peers`, `slurm` | The three ways to start a job. Each ends by making a process a `node` |
-//! | `client`, `plan` | The commands that talk to a job, and the one that sizes it |
+//! | `client`, `plan`, `example` | The commands that talk to a job, size it, or write out a script for it |
 //! | `args`, `lanes`, `inputs`, `unreadable`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
 //! | `listing` | The file by which clients find a job |
@@ -22,6 +22,7 @@ mod args;
 mod client;
 mod demand;
 mod end;
+mod example;
 mod exit;
 mod input_size;
 mod inputs;
@@ -156,8 +157,11 @@ enum Command {
     Dump(args::Dump),
     /// Exit with 0 if OUT holds the result of a command with the same arguments, whole and unchanged
     Check(args::Check),
-    /// Estimate the nodes, memory, disk and network traffic that an assembly will need
+    /// Estimate the nodes, memory, disk and network traffic that an assembly or a count will need
     Plan(plan::Args),
+    /// Write out the Slurm script, the Snakemake workflow for panels, or the Nextflow module
+    #[command(after_help = "Examples:\n  thresh example slurm\n  thresh example snakemake -o my-workflow")]
+    Example(example::Args),
     /// Assemble slowly in one process, to check that `assemble` gives the same contigs. It takes no reference genome
     Reference(args::Reference),
     /// Make a synthetic genome with known repeats and errors, and its reads
@@ -266,6 +270,7 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
             output::check_result(&args.into_job().inspect(|job| job.assembly.use_cram_reference())?)
         }
         Command::Plan(args) => plan::run(&args),
+        Command::Example(args) => example::run(&args),
         Command::Reference(args) => reference(&args),
         Command::Simulate(args) => thresh_simulate::run(args),
         Command::Score(args) => thresh_simulate::run_score(&args),

@@ -16,7 +16,7 @@ use thresh_rules::Options;
 use thresh_table::Sample;
 
 use crate::allocation::Bound;
-use crate::args::{Assembly, MOST_NODES, parse_size};
+use crate::args::{Assembly, MOST_NODES, USUAL_K, parse_size};
 use crate::demand::Genome;
 use crate::input_size::InputSize;
 use crate::resources::default_nodes;
@@ -38,7 +38,8 @@ Before there are any reads, give --genome-size and --coverage.
 
 Examples:
   thresh plan --threads 16 --memory 60G --list files.txt
-  thresh plan --threads 16 --memory 60G --genome-size 16G --coverage 13 --heterozygosity 0";
+  thresh plan --threads 16 --memory 60G --genome-size 16G --coverage 13 --heterozygosity 0
+  thresh plan --count --threads 16 --memory 60G --genome-size 16G reads/*.fq.gz";
 
 #[derive(clap::Args)]
 #[command(mut_arg("out", |out| out.required(false).default_value(".").hide(true)))]
@@ -48,6 +49,10 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     assembly: Assembly,
+
+    /// Plan `thresh count` with this -k and --min-count, and not an assembly
+    #[arg(long, conflicts_with_all = ["unitigs", "long_reads", "mate_pairs", "hic", "relative"])]
+    count: bool,
 
     /// Plan without reads, for 2x150 pairs at this depth. Needs --genome-size
     #[arg(long, value_name = "X", requires = "genome_size", value_parser = parse_coverage)]
@@ -89,6 +94,17 @@ pub struct Args {
     json: bool,
 }
 
+impl Args {
+    fn options(&self) -> Result<Options> {
+        let options = self.assembly.options()?;
+        if !self.count {
+            return Ok(options);
+        }
+        ensure!(options.ks.len() <= 1, "a table has one k; give one value to -k");
+        Ok(Options { ks: vec![options.ks.first().copied().unwrap_or(USUAL_K)], unitigs: true, ..options })
+    }
+}
+
 /// The estimate. Figures in bytes are for the node that needs the most.
 #[derive(Serialize)]
 struct Plan {
@@ -106,6 +122,9 @@ struct Plan {
     disk_bytes: u64,
     /// What each node sends in all. It receives as much.
     sent_bytes: u64,
+    /// The files in OUT, if the job is a count.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    table_bytes: Option<u64>,
     /// The smallest job that can run at all.
     fewest_nodes: usize,
     /// Of all threads together.
@@ -139,7 +158,7 @@ fn parse_heterozygosity(text: &str) -> Result<f64, &'static str> {
 
 pub fn run(args: &Args) -> Result<()> {
     args.assembly.use_cram_reference();
-    let (paths, options) = (args.assembly.paths()?, args.assembly.options()?);
+    let (paths, options) = (args.assembly.paths()?, args.options()?);
     let (sizes, mut genome) = if let Some((coverage, size)) = args.coverage.zip(options.genome_size) {
         ensure!(paths.is_empty(), "--coverage is for a plan without reads; leave out one or the other");
         let bases = coverage * size as f64;
@@ -168,13 +187,17 @@ fn counted<'a>(args: &Args, sizes: &'a [InputSize]) -> &'a [InputSize] {
 
 impl Plan {
     fn new(args: &Args, sizes: &[InputSize], genome: Genome) -> Result<Self> {
-        let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.assembly.options()?);
+        let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.options()?);
+        let needs = match args.count {
+            true => genome.needs_of_table(options.ks[0], options.min_count == Some(1)),
+            false => genome.needs(&options),
+        };
         let (threads, memory) = (
             usize::from(args.threads.get()),
             args.memory.unwrap_or_else(|| machine::memory(machine::SHORT_PATIENCE, Bound::Lower)),
         );
         let share_sent = if genome.has_hifi_alone { 1.0 } else { 1.0 - share_spared(sizes, &options) };
-        let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
+        let peak_bytes_per_base = share_sent * needs.memory;
         let (inputs, batch_bytes) = (sizes.len(), args.batch_size);
         let batches = sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / batch_bytes;
         // Each thread may read two files of mates.
@@ -219,23 +242,23 @@ impl Plan {
         };
         let copies = |nodes: usize| nodes.min(args.copies.into()) as u64;
         let packed: u64 = sizes.iter().map(InputSize::packed_bytes).sum();
-        let besides = (bases as f64 * genome.disk_per_base(&options)) as u64;
+        let besides = (bases as f64 * needs.disk) as u64;
         let disk_bytes = most_saved(sizes, batch_bytes, nodes, copies(nodes))
             + besides / nodes as u64
             + workload(nodes).spilled(memory);
         let local = default_nodes(threads, memory).min(threads);
         let (of_local, share) = (workload_with(local, threads.div_ceil(local)), memory / local as u64);
         let lacking = local as u64 * of_local.spilled(share);
-        let cpu_seconds = bases as f64 * genome.cpu_seconds_per_base(&options);
+        let cpu_seconds = bases as f64 * needs.cpu_nanoseconds / 1e9;
         let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| {
             let saved: u64 = sizes.iter().map(|it| it.saved_bytes(batch_bytes)).sum();
             let (kept, liked) = (copies(local) * saved + besides, local as u64 * of_local.liked_pool_bytes());
             let spilled_bytes = genome.spilled_bytes(liked, local as u64 * of_local.pool_bytes(share), local);
-            let moved_bytes = kept + genome.further_bytes_moved(bases, saved, spilled_bytes, &options);
+            let moved_bytes = kept + needs.further_bytes_moved(bases, saved, spilled_bytes);
             let seconds = (moved_bytes as f64 / args.disk_speed as f64).max(cpu_seconds / threads as f64);
             OneHost { disk_bytes: kept + lacking, spilled_bytes, moved_bytes, disk_speed: args.disk_speed, seconds }
         });
-        let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
+        let to_owners = bases as f64 * share_sent * needs.traffic * mean_hops(&workload(nodes));
         Ok(Self {
             bases,
             counted_bases: counted(args, sizes).iter().map(InputSize::bases).sum(),
@@ -246,6 +269,7 @@ impl Plan {
             memory_bytes: liked(nodes).min(memory),
             least_memory_bytes: least(nodes),
             disk_bytes,
+            table_bytes: args.count.then_some((needs.results * bases as f64) as u64),
             fewest_nodes,
             cpu_seconds,
             one_host,
@@ -290,6 +314,9 @@ impl Plan {
                 None => "one host alone has too little memory".to_owned(),
             },
         ]
+        .into_iter()
+        .chain(self.table_bytes.map(|bytes| format!("table    about {} in OUT", mebibytes(bytes))))
+        .collect::<Vec<_>>()
         .join("\n")
     }
 }

@@ -23,7 +23,7 @@ use thresh_rules::{Haplotypes, Options};
 
 pub use self::check::Check;
 pub use self::scaffold::{Evidence, Scaffold};
-pub use self::tables::{Count, Dump, Matrix};
+pub use self::tables::{Count, Dump, Matrix, USUAL_K};
 use self::values::{
     List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_ranks, parse_two_files, read_list,
 };

@@ -11,7 +11,7 @@ use thresh_panel::Panel;
 use super::values::{MinCount, parse_k, parse_min_count};
 use super::{Assembly, Cluster, Files, Job};
 
-pub(super) const USUAL_K: usize = 31;
+pub const USUAL_K: usize = 31;
 pub(super) const USUAL_MIN_COUNT: &str = "2";
 /// A count then takes two bytes.
 pub(super) const USUAL_MAX_COUNT: u32 = u16::MAX as u32;

@@ -9,6 +9,7 @@ mod damaged_input;
 mod decoders;
 mod door;
 mod evaluate;
+mod examples;
 mod hifi;
 mod libraries;
 mod long_reads;

@@ -155,3 +155,22 @@ fn a_plan_gives_one_host_the_time_of_its_disk_or_of_its_threads() {
     assert!((fast / of_threads - 1.0).abs() < 1e-6 && fast < roomy);
     assert!(Sandbox::new().fail("plan --genome-size 16G --coverage 13 --disk-speed 0").contains("--disk-speed"));
 }
+
+#[test]
+fn a_plan_foresees_the_size_of_a_table_and_the_bytes_that_counting_sends() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile plant --genome-size 2M --coverage 20").join(" ");
+    for (at, options) in ["", "-k 63", "--min-count 1"].into_iter().enumerate() {
+        let plan = sandbox.run(&format!("plan --count --json --nodes 3 -t 1 --memory 1G {options} {reads}"));
+        let plan: serde_json::Value = plan.parse().unwrap();
+        sandbox.run(&format!("count --nodes 3 -t 3 {options} -o t{at} {reads}"));
+        let table =
+            ["pre", "suf"].map(|it| fs::metadata(sandbox.path(&format!("t{at}/kmers.kmc_{it}"))).unwrap().len());
+        let run = sandbox.json(&format!("t{at}/run.json"));
+        let sent: u64 = run["sent_bytes"].as_object().unwrap().values().map(|it| it.as_u64().unwrap()).sum();
+        for (name, used) in [("table_bytes", table[0] + table[1]), ("sent_bytes", sent / 3)] {
+            assert!(plan[name].as_u64().unwrap().abs_diff(used) < used * 2 / 5, "{name} is {used}: {plan}");
+        }
+    }
+    assert!(sandbox.fail(&format!("plan --count -k 31,63 {reads}")).contains("a table has one k"));
+}
