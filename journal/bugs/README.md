@@ -230,7 +230,7 @@ not in this repository, since the tests have taken their place.
 - [A job failed because the host of the second copy of its results had no room, though a third had](full-out-of-the-second-copy-fails-the-job.md)
 - [Nine tenths of a genome were lost when the errors of a deep molecule hid its peak](genome-is-lost-under-the-errors-of-a-deep-molecule.md)
 - [`--genome-size` did not keep three or four close subgenomes apart if they were heterozygous too](genome-size-does-not-settle-close-heterozygous-subgenomes.md)
-- [A glob after `--long-reads` keeps HiFi reads from being assembled by their overlaps (open)](glob-after-long-reads-skips-the-overlaps.md)
+- [A glob after `--long-reads` kept HiFi reads from being assembled by their overlaps](glob-after-long-reads-skips-the-overlaps.md)
 - [A job that had lost most nodes before it began asked for `--gone`, and then still waited for them](gone-does-not-help-a-job-that-has-not-begun.md)
 - [Once a forced job had lost a node for good, no other could be restarted, even with `--gone`](gone-does-not-let-a-forced-node-rejoin.md)
 - [A job was not resumed without one of two files that were only named like mates](gone-file-named-like-a-mate-is-not-resumed.md)

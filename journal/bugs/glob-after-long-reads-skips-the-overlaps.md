@@ -1,10 +1,13 @@
-# A glob after `--long-reads` keeps HiFi reads from being assembled by their overlaps (open)
+# A glob after `--long-reads` kept HiFi reads from being assembled by their overlaps
 
 **Found by.** An independent tester, at `34a2b893`.
 
-**How it shows.** `thresh assemble --long-reads cell*.fq` makes the first file long reads, and the others READS. Their k-mers are counted, and 1 Mb of `cereal` at 25x gives 104 contigs instead of 6, with exit 0 and a warning that advises hifiasm.
-Commas, or no option, give the 6.
+**How it showed.** `thresh assemble --long-reads cell*.fq` makes the first file long reads, and the others READS. Their k-mers were counted, and 1 Mb of `cereal` at 25x gave 104 contigs instead of 6, with exit 0 and a warning that advised hifiasm.
 
-**Cause.** `are_hifi` demands that no lane has the role of long reads. Taking all lanes together would also mix noisy reads under that option into HiFi reads that were given as READS, so it needs a look at their errors, or a refusal.
+**Cause.** Reads under `--long-reads` were withheld whenever there were any others.
 
-No fix has been tried.
+**Fix.** If the others would be assembled by their overlaps, all are assembled together. The fear was that noisy reads under that option would spoil HiFi reads. They do not: with 3% of errors they share next to no seed.
+
+**Tests.** `any_team_order_and_format_gives_the_reference` and `noisy_reads_beside_accurate_ones_do_no_harm`.
+
+**Cost.** None.

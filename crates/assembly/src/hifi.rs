@@ -94,16 +94,21 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
              fewer --nodes"
         )));
     }
-    let tiles = Tiles::new(team, graph.lay_out(team)?.purged(team, context.options)?, context.reads.batches)?;
+    let tiles = Tiles::new(
+        team,
+        graph.lay_out(team)?.purged(team, context.options, context.reads.summary.bases)?,
+        context.reads.batches,
+    )?;
     context.enter(0, CONSENSUS);
     let scan = |visit: &(dyn Fn(usize, &_) -> _ + Sync)| {
         context.scan_reads(|_| true, || (), |(), number, batch| visit(number, batch)).map(drop)
     };
-    let Spelt { sequences, figures } = thresh_hifi::spell(team, context.options, tiles, scan, context)?;
-    let used = HifiUse::new([summary.ids, summary.reads, graph_reads], &spectrum, &figures);
+    let graph = UnitigGraph::restore(team, HEADER_K, 0, |_| unreachable!("it has no parts"))?;
+    let Spelt { sequences, figures, is_ploidy_doubtful } =
+        thresh_hifi::spell(team, (context.options, &graph), tiles, scan, context)?;
+    let used = HifiUse::new([summary.ids, summary.reads, graph_reads], &spectrum, &figures, is_ploidy_doubtful);
     let mut statistics = Statistics { hifi: Some(used), libraries: vec![library(context)], ..Statistics::default() };
     statistics.tally.spectrum = spectrum;
-    let graph = UnitigGraph::restore(team, HEADER_K, 0, |_| unreachable!("it has no parts"))?;
     Ok(Finished::new(sequences, graph, figures.scale(), statistics))
 }
 

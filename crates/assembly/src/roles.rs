@@ -9,9 +9,9 @@ use std::io;
 
 use thresh_exchange::Result;
 use thresh_reads::{Batch, Summary};
-use thresh_rules::Options;
 use thresh_rules::library::GivenAs;
 use thresh_rules::long_reads::LongReads;
+use thresh_rules::{Options, hifi};
 
 use crate::context::Context;
 use crate::reads::{BatchStore, Lane, Reads};
@@ -43,8 +43,10 @@ impl<'a> SplitReads<'a> {
             reads.withhold(|role| !role.is_counted())?;
             reads.withhold_long_among_ordinary()?;
         }
-        // Long reads alone are assembled like any others.
-        if reads.counted.reads == 0 || reads.lanes_of(GivenAs::LongReads).is_empty() {
+        // Long reads alone are assembled together, however they were given.
+        let Summary { pairs, bases, .. } = reads.counted;
+        let are_all_long = hifi::applies(given.options, pairs, bases, reads.counted.long_stretches());
+        if reads.counted.reads == 0 || are_all_long || reads.lanes_of(GivenAs::LongReads).is_empty() {
             for lane in reads.lanes_of(GivenAs::LongReads) {
                 reads.withheld.remove(&lane).inspect(|own| reads.counted.merge(own));
             }

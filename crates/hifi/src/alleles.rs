@@ -5,10 +5,10 @@ use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_rules::Options;
 use thresh_rules::hifi::alleles::{Allele, MOST_COPIES, Marker, Share, Sighting, Site, sightings};
-use thresh_rules::hifi::purge::{purged, seeks_alleles};
+use thresh_rules::hifi::purge::{Stated, purged, seeks_alleles};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all, together};
 
-use crate::graph::Layout;
+use crate::graph::{Layout, gathered};
 use crate::records::{Of, join};
 
 /// The compressed bases of the drafts for each word of their markers.
@@ -32,7 +32,7 @@ impl Record<'_> for Seen {
 
 impl Layout {
     /// Makes alternates of the other haplotype, unless the options keep it.
-    pub fn purged(mut self, team: &Team, options: &Options) -> Result<Self> {
+    pub fn purged(mut self, team: &Team, options: &Options, read_bases: u64) -> Result<Self> {
         if !seeks_alleles(options) {
             return Ok(self);
         }
@@ -60,14 +60,10 @@ impl Layout {
                 let mut all = Vec::from_iter(seen.take(bucket)?.records().map(|Seen(sighting)| sighting));
                 all.sort_unstable_by_key(|it| it.0.section());
                 let mut alleles = all.chunk_by(|a, b| a.0.section() == b.0.section()).filter_map(Allele::of_section);
-                alleles.try_for_each(|Allele { own, other }| outbox.send(0, &Seen((own, Some(other)))))
+                alleles.try_for_each(|allele| outbox.send(0, &Of(allele)))
             })?;
-        let mut all = Vec::new();
-        alleles.buckets().drain(0, |records| {
-            all.extend(Seen::read_all(records).filter_map(|Seen((own, other))| Some(Allele { own, other: other? })));
-            Ok(())
-        })?;
-        self.drafts = purged(self.drafts, all, options);
+        (self.drafts, self.is_ploidy_doubtful) =
+            purged(self.drafts, gathered(&alleles, 0)?, Stated::new(options, read_bases));
         Ok(self)
     }
 }

@@ -9,7 +9,7 @@ use std::num::Wrapping;
 use foldhash::HashMap;
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{BasesBuf, ContigList, Sequence, SequenceBuf, Sequences, StoredContigs};
+use thresh_graph::{BasesBuf, ContigList, Sequence, SequenceBuf, Sequences, StoredContigs, UnitigGraph};
 use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::hifi::spell::Vote;
@@ -17,7 +17,7 @@ use thresh_rules::hifi::{self, Bases, Cutter, Figures, HEADER_K};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, together};
 
 use crate::Watcher;
-use crate::records::{Of, Stored, join};
+use crate::records::{Keyed, Of, Stored, join};
 use crate::tiles::{Numbered, SentBallot, SentBases, Tiles};
 
 /// What the reads have been assembled into.
@@ -26,20 +26,23 @@ pub struct Spelt {
     pub sequences: Sequences,
     /// The totals of the contigs of all nodes.
     pub figures: Figures,
+    /// Whether the other haplotype in the alternates could be a subgenome.
+    pub is_ploidy_doubtful: bool,
 }
 
-/// A piece's draft and tile, its position among that tile's pieces with the draft's flags, the reads' bases in it, and its own.
-type SentPiece<'a> = (Of<(u32, u32)>, Of<(u32, u32)>, u64, Sequence<'a>);
+/// A piece's draft and tile, its position among that tile's pieces with the draft's flags, the reads' bases in it with its
+/// doubtful stretches, and its own bases.
+type SentPiece<'a> = (Of<(u32, u32)>, Of<(u32, u32)>, Keyed<u64, (u32, u32)>, Sequence<'a>);
 
 const CIRCULAR: u32 = 1;
 const ALTERNATE: u32 = 2;
 
 type Checksum = Wrapping<u64>;
 
-/// Spells all tiles. `scan` must call its argument once for each batch of the reads, on some node.
+/// Spells all tiles. The `graph` is empty. `scan` must call its argument once for each batch of the reads, on some node.
 pub fn spell(
     team: &Team,
-    options: &Options,
+    (options, graph): (&Options, &UnitigGraph),
     mut tiles: Tiles,
     scan: impl FnOnce(&(dyn Fn(usize, &Batch) -> Result<()> + Sync)) -> Result<()>,
     watcher: &dyn Watcher,
@@ -56,7 +59,7 @@ pub fn spell(
     let written = team.map(pieces.non_empty(), |bucket| Writer::write_bucket(team, options, &pieces, bucket))?;
     let (lists, read_back): (Vec<_>, Vec<Checksum>) = written.into_iter().unzip();
     let (contigs, alternates) = lists.into_iter().map(|[contigs, alternates]| (contigs, alternates)).unzip();
-    let sequences = Sequences::without_graph(team, HEADER_K, [contigs, alternates])?;
+    let sequences = Sequences::of_lists(team, graph, contigs, alternates)?;
     watcher.verify("the sorted contigs, with those left out,", sequences.accounted_for, sequences.listed)?;
     let figures = team.for_each(sequences.contigs.chunks(), Figures::default, |figures, chunk| {
         sequences.contigs.for_each(chunk, |_, it| {
@@ -67,7 +70,7 @@ pub fn spell(
     let own = (figures.into_iter().fold(Figures::default(), Figures::merge), read_back.into_iter().sum::<Checksum>());
     let (figures, read_back) = team.all_reduce(own, |all, more| (all.0.merge(more.0), all.1 + more.1))?;
     watcher.verify("the pieces in the contigs", read_back.0, spelt)?;
-    Ok(Spelt { sequences, figures })
+    Ok(Spelt { sequences, figures, is_ploidy_doubtful: tiles.is_ploidy_doubtful })
 }
 
 /// Spells the tiles of one bucket, and sends their pieces to the owners of their drafts. Gives their number, and the pieces' checksum.
@@ -86,7 +89,9 @@ fn spell_bucket(tiles: &Tiles, bases: &Inbox, bucket: usize, outbox: &mut Outbox
         let votes = votes.remove(&number.into()).unwrap_or_default();
         for (position, piece) in (0..).zip(tile.spell(|id| &members[&id], &votes, &mut cutter)) {
             let bases = SequenceBuf::from_bases(&piece.bases);
-            let record: SentPiece = (Of((draft, number)), Of((position, flags)), piece.read_bases, bases.sequence());
+            let votes =
+                Keyed(piece.read_bases, piece.doubtful.iter().map(|it| (it.start as u32, it.end as u32)).collect());
+            let record: SentPiece = (Of((draft, number)), Of((position, flags)), votes, bases.sequence());
             checksum += bases.sequence().checksum();
             outbox.send_by_hash(mix(u64::from(draft) + 1), &record)?;
         }
@@ -137,9 +142,11 @@ impl Writer<'_> {
     /// Adds the sequence of some pieces.
     fn add(&mut self, pieces: Vec<RecordList>, flags: u32) -> Result<()> {
         let (mut bases, mut ranges, mut read_bases) = (BasesBuf::new(self.team.pool()), Vec::new(), 0);
+        let mut doubtful = Vec::new();
         for list in pieces {
             let record = list.read()?;
-            let (_, _, more, piece) = SentPiece::take(&mut &record[..]);
+            let (_, _, Keyed(more, stretches), piece) = SentPiece::take(&mut &record[..]);
+            doubtful.extend(stretches.iter().map(|it| bases.spelt() + it.0 as usize..bases.spelt() + it.1 as usize));
             ranges.push(bases.spelt()..bases.spelt() + piece.len());
             bases.append(thresh_graph::Bases::Whole(piece), 0..piece.len())?;
             read_bases += more;
@@ -148,13 +155,13 @@ impl Writer<'_> {
             for range in ranges {
                 self.read_back += bases.checksum_of(range)?;
             }
-            if !hifi::is_written(bases.len(), self.options) {
-                return Ok(());
-            }
-            let total_count = hifi::total_count(bases.len(), read_bases);
-            match flags & ALTERNATE {
-                0 => self.lists[0].push_with_case(bases, total_count, &[], flags & CIRCULAR != 0, &[]),
-                _ => self.lists[1].push_long_alternate(bases, total_count, [None; 2]),
+            let total_count = || hifi::total_count(bases.len(), read_bases);
+            match hifi::is_alternate(bases.len(), flags & ALTERNATE != 0, self.options) {
+                None => Ok(()),
+                Some(false) => {
+                    self.lists[0].push_with_case(bases, total_count(), &[], flags & CIRCULAR != 0, &doubtful)
+                }
+                Some(true) => self.lists[1].push_long_alternate(bases, total_count(), [None; 2]),
             }
         })
     }

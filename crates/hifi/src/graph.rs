@@ -78,6 +78,8 @@ pub struct Reduced {
 pub struct Layout {
     pub(crate) drafts: Vec<Draft>,
     pub(crate) reads: Overlapped,
+    /// Whether what has been purged could be a subgenome.
+    pub(crate) is_ploidy_doubtful: bool,
     /// What the drafts take.
     pub(crate) memory: thresh_pool::Reservation,
 }
@@ -207,7 +209,7 @@ impl Reduced {
         let memory = team.pool().reserve(of_first(self.bytes()))?;
         let (nodes, arcs) =
             (gathered(&self.inboxes[0], of_first(self.nodes))?, gathered(&self.inboxes[1], of_first(self.arcs))?);
-        Ok(Layout { drafts: Graph::new(nodes, arcs).lay_out(), reads: self.reads, memory })
+        Ok(Layout { drafts: Graph::new(nodes, arcs).lay_out(), reads: self.reads, is_ploidy_doubtful: false, memory })
     }
 }
 

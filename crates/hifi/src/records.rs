@@ -1,6 +1,6 @@
 //! How the values of the rules are written as records.
 
-use thresh_rules::hifi::alleles::{Marker, Share, Site};
+use thresh_rules::hifi::alleles::{Allele, Marker, Share, Site};
 use thresh_rules::hifi::graph::Node;
 use thresh_rules::hifi::overlaps::{Arc, Container};
 use thresh_rules::hifi::seeds::{Counted, Place, Seed};
@@ -215,6 +215,18 @@ impl Flat for Marker {
         let tokens = [(rest << 1 >> 17) as u16, rest as u16];
         let site = Site { draft, position: position as i32, member, tokens, spans: spans.into() };
         Self { site, is_reversed: rest >> 31 == 1 }
+    }
+}
+
+impl Flat for Allele {
+    type Words = (Of<Marker>, Of<Marker>, u64);
+
+    fn to_words(self) -> Self::Words {
+        (Of(Marker { site: self.own, is_reversed: self.is_tied }), Of(self.other), self.shared_percent.into())
+    }
+
+    fn from_words((Of(own), Of(other), shared_percent): Self::Words) -> Self {
+        Self { own: own.site, other, shared_percent: shared_percent as u8, is_tied: own.is_reversed }
     }
 }
 

@@ -76,6 +76,7 @@ pub struct Tiles {
     pub(crate) count: u64,
     /// The compressed bases in all drafts.
     pub(crate) span: u64,
+    pub(crate) is_ploidy_doubtful: bool,
     owners: Owners,
     /// [`Numbered`] tiles.
     pub(crate) tiles: Inbox,
@@ -95,7 +96,11 @@ fn wanted_as(source: Source) -> (usize, u32) {
 
 impl Tiles {
     /// Divides the drafts. The reads are saved in so many batches.
-    pub fn new(team: &Team, Layout { drafts, reads, memory }: Layout, batches: usize) -> Result<Self> {
+    pub fn new(
+        team: &Team,
+        Layout { drafts, reads, is_ploidy_doubtful, memory }: Layout,
+        batches: usize,
+    ) -> Result<Self> {
         let Overlapped { summary, homes, reads, found } = reads;
         let members = [summary.ids; 2].map(ReadSet::new);
         let counts = team.map(drafts.iter().collect(), |draft| {
@@ -107,7 +112,8 @@ impl Tiles {
         })?;
         let own =
             [counts.iter().map(|&count| u64::from(count)).sum(), drafts.iter().map(|it| it.span().max(0) as u64).sum()];
-        let [count, span] = team.all_reduce(own, |a: [u64; 2], b| [a[0] + b[0], a[1] + b[1]])?;
+        let add = |(a, one): ([u64; 2], bool), (b, other): ([u64; 2], bool)| ([a[0] + b[0], a[1] + b[1]], one | other);
+        let ([count, span], is_ploidy_doubtful) = team.all_reduce((own, is_ploidy_doubtful), add)?;
         let [of_contigs, of_alternates] = members;
         let members = [of_contigs.of_team(team)?, of_alternates.of_team(team)?];
         let buckets = count.min(summary.reads / BUCKET_READS + 1).div_ceil(team.size() as u64) as usize;
@@ -145,7 +151,7 @@ impl Tiles {
             words.dedup();
             Ok(RecordList::new(words.into_iter().map(u64::to_le_bytes).collect(), team.pool())?)
         })?;
-        Ok(Self { count, span, owners, tiles, members, ballots, wanted })
+        Ok(Self { count, span, is_ploidy_doubtful, owners, tiles, members, ballots, wanted })
     }
 
     /// Sends the voters' bases to their tiles. `scan` must call its argument once for each batch, on some node.

@@ -12,7 +12,7 @@ use thresh_rules::hifi::alleles::{Allele, sightings};
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
-use thresh_rules::hifi::purge::{purged, seeks_alleles};
+use thresh_rules::hifi::purge::{Stated, purged, seeks_alleles};
 use thresh_rules::hifi::seeds::{Counted, GREATEST_COUNT, Place, seeds};
 use thresh_rules::hifi::spell::{Piece, Vote};
 use thresh_rules::hifi::tiles::Voter;
@@ -39,7 +39,7 @@ impl Given {
 }
 
 /// Fills in the sequences and the spectrum of an assembly.
-pub(crate) fn assemble(batches: &[Batch], options: &Options) -> Result<Assembly, TooNoisy> {
+pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) -> Result<Assembly, TooNoisy> {
     let given = distinct_reads(batches);
     let read = |(id, it): (ReadId, &Given)| (id, Read { id, weight: it.copies, skipped: 0, tokens: it.tokens.clone() });
     let mut reads = Reads::from_iter((0..).zip(&given).map(read));
@@ -53,9 +53,9 @@ pub(crate) fn assemble(batches: &[Batch], options: &Options) -> Result<Assembly,
     let mut drafts = string_graph(&reads, &overlaps).lay_out();
     if seeks_alleles(options) {
         let alleles = alleles(&drafts, &reads);
-        drafts = purged(drafts, alleles, options);
+        (drafts, _) = purged(drafts, alleles, Stated::new(options, read_bases));
     }
-    let sequences = spell(&drafts, &reads, &overlaps, &given, options).in_order();
+    let sequences = spell(&drafts, &reads, &overlaps, &given, options).sorted();
     let (mut figures, mut gfa) = (Figures::default(), GFA_HEADER.to_vec());
     for (name, contig) in (0..).zip(&sequences.contigs) {
         // The reference has no use for the telomeres.
@@ -234,15 +234,20 @@ fn spell(
         let mut pieces = vec![Piece::default()];
         for mut more in tiles.collect::<Vec<_>>() {
             let (last, first) = (pieces.last_mut().expect("there is a first"), more.remove(0));
+            let before = last.bases.len();
+            last.doubtful.extend(first.doubtful.iter().map(|it| before + it.start..before + it.end));
             last.bases.extend(first.bases);
             last.read_bases += first.read_bases;
             pieces.extend(more);
         }
         let is_circular = draft.is_circular && pieces.len() == 1;
-        for Piece { bases, read_bases } in pieces.into_iter().filter(|it| hifi::is_written(it.bases.len(), options)) {
-            let total_count = hifi::total_count(bases.len(), read_bases);
-            let list = if draft.is_alternate { &mut sequences.alternates } else { &mut sequences.contigs };
-            list.push(Contig { bases, total_count, is_circular, ..Contig::default() });
+        for Piece { bases, read_bases, doubtful } in pieces {
+            let Some(is_alternate) = hifi::is_alternate(bases.len(), draft.is_alternate, options) else { continue };
+            let contig = Contig { total_count: hifi::total_count(bases.len(), read_bases), bases, ..Contig::default() };
+            match is_alternate {
+                true => sequences.alternates.push(contig),
+                false => sequences.contigs.push(Contig { is_circular, lower_case: doubtful, ..contig }),
+            }
         }
     }
     sequences

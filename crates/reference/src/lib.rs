@@ -65,7 +65,7 @@ fn assemble_contigs(reads: &Reads, options: &Options) -> Assembly {
     let Summary { pairs, bases, .. } = reads.summary;
     if reads.long.is_empty() && thresh_rules::hifi::applies(options, pairs, bases, reads.summary.long_stretches()) {
         let refused = |reason| Assembly { too_noisy: Some(reason), ..Assembly::default() };
-        let assembly = hifi::assemble(&reads.batches, options).unwrap_or_else(refused);
+        let assembly = hifi::assemble(&reads.batches, bases, options).unwrap_or_else(refused);
         return Assembly { reads: reads.summary.reads, bases, ..assembly };
     }
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));

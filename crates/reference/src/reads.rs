@@ -9,10 +9,10 @@ use thresh_dna::base_of;
 use thresh_reads::{
     Batch, BatchBuilder, Glued, InputError, JointSample, PackedRead, ReadFiles, Summary, is_regular_file,
 };
-use thresh_rules::Options;
 use thresh_rules::library::{GivenAs, ReadLengths, end_lengths};
 use thresh_rules::long_reads::LongReads;
 use thresh_rules::long_reads::placing::LONGEST_READ;
+use thresh_rules::{Options, hifi};
 
 use crate::chromosomes::Given;
 
@@ -27,7 +27,7 @@ pub struct Reads {
     pub(crate) summary: Summary,
     /// The bases of the long reads, which are in no batch.
     pub(crate) long: Vec<Vec<u8>>,
-    /// Whether all were given as long reads. Only their k-mers are counted then.
+    /// Whether some were given as long reads, and there are no short ones.
     are_all_long: bool,
     /// What orders the contigs into chromosomes.
     pub evidence: Given,
@@ -83,7 +83,7 @@ impl Reads {
     }
 
     /// Takes the batches of each lane. `given_as` is asked about each lane by its number.
-    pub fn from_lanes(batches: Vec<Vec<Batch>>, given_as: impl Fn(usize) -> GivenAs) -> Self {
+    pub fn from_lanes(batches: Vec<Vec<Batch>>, options: &Options, given_as: impl Fn(usize) -> GivenAs) -> Self {
         let (mut ordinary, mut libraries, mut long) = (Vec::new(), Vec::new(), Vec::new());
         let mut evidence = Given::default();
         for (lane, batches) in batches.into_iter().enumerate() {
@@ -96,8 +96,10 @@ impl Reads {
         }
         let mut reads = Self::from_batches(ordinary);
         libraries.into_iter().for_each(|library| reads.add_mate_pairs(library));
-        if reads.summary.reads == 0 && !long.is_empty() {
-            return Self { are_all_long: true, evidence, ..Self::from_batches(long) };
+        let Summary { pairs, bases, .. } = reads.summary;
+        let are_all_long = hifi::applies(options, pairs, bases, reads.summary.long_stretches());
+        if (reads.summary.reads == 0 || are_all_long) && !long.is_empty() {
+            return Self { are_all_long: true, evidence, ..Self::from_batches([reads.batches, long].concat()) };
         }
         reads.add_long_reads(long.iter().flat_map(Batch::reads));
         Self { evidence, ..reads }

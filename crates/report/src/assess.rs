@@ -43,7 +43,7 @@ impl Run {
     /// Fills in the estimates and the completeness, and adds the warnings that they and the contigs call for.
     pub fn assess(&mut self, measurements: &Measurements) {
         if let Some(hifi) = self.hifi {
-            return self.warn(hifi.warning());
+            return self.warn(hifi.warnings());
         }
         let Measurements { genome, sampled_kmers, rare_kmers, .. } = measurements;
         let measured = genome.map(|genome| (genome, Estimate::of(&genome, self.trimmed_bases())));

@@ -33,6 +33,8 @@ pub struct HifiUse {
     pub contigs_with_one_telomere: u64,
     /// Those with one at each end.
     pub contigs_with_two_telomeres: u64,
+    /// Whether the other haplotype, which is in the alternates, could as well be a subgenome.
+    pub doubtful_ploidy: bool,
 }
 
 impl HifiUse {
@@ -41,6 +43,7 @@ impl HifiUse {
         [distinct_reads, corrected_reads, graph_reads]: [u64; 3],
         spectrum: &Spectrum,
         figures: &Figures,
+        doubtful_ploidy: bool,
     ) -> Self {
         Self {
             distinct_reads,
@@ -51,6 +54,7 @@ impl HifiUse {
             circles: figures.circles,
             contigs_with_one_telomere: figures.with_telomeres[1],
             contigs_with_two_telomeres: figures.with_telomeres[2],
+            doubtful_ploidy,
         }
     }
 
@@ -71,7 +75,19 @@ impl HifiUse {
         )
     }
 
-    pub(crate) fn warning(&self) -> Option<Warning> {
+    pub(crate) fn warnings(&self) -> impl Iterator<Item = Warning> + use<> {
+        let ploidy = self.doubtful_ploidy.then(|| {
+            Code::DoubtfulPloidy.saying(
+                "most of the genome is in pairs of copies that differ by 0.3% to 1.3%; they were taken for haplotypes, so one of \
+                 each is in alternates.fa; if they are the two subgenomes of an inbred, run again with --haplotypes keep; \
+                 --genome-size settles it either way"
+                    .to_owned(),
+            )
+        });
+        self.warning_of_reads().into_iter().chain(ploidy)
+    }
+
+    fn warning_of_reads(&self) -> Option<Warning> {
         if self.coverage < LEAST_GOOD_COVERAGE {
             return Some(Code::LowCoverage.saying(format!(
                 "the coverage is low, at about {:.1}x for each haplotype, so gaps between reads break the contigs; give more \

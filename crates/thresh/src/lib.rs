@@ -325,8 +325,9 @@ fn reference(args: &args::Reference) -> Result<()> {
     if !args.allow_overlaps {
         thresh_cluster::refuse_copies(&lanes, &batches).map_err(anyhow::Error::msg)?;
     }
-    let mut reads = thresh_reference::Reads::from_lanes(batches, |lane| args.assembly.given_as(lane, &lanes[lane]))
-        .checked(&options)?;
+    let mut reads =
+        thresh_reference::Reads::from_lanes(batches, &options, |lane| args.assembly.given_as(lane, &lanes[lane]))
+            .checked(&options)?;
     let args::Evidence { hic, relative, contacts } = &args.assembly.evidence;
     reads.evidence.writes_contacts = *contacts;
     reads.evidence.relative = relative.as_deref().map(thresh_reference::records).transpose()?;

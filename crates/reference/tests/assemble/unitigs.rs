@@ -122,7 +122,9 @@ fn files_give_the_same_assembly_as_letters() {
     std::fs::write(&input, reads.iter().rev().map(|read| format!(">\n{}\n", read.to_lowercase())).collect::<String>())
         .unwrap();
     let assembly = assemble(
-        &Reads::from_lanes(Reads::read_lanes(&[thresh_reads::Lane::Single(input)]).unwrap(), |_| Default::default()),
+        &Reads::from_lanes(Reads::read_lanes(&[thresh_reads::Lane::Single(input)]).unwrap(), &options(31, 1), |_| {
+            Default::default()
+        }),
         &options(31, 1),
     );
     assert_eq!(assembly, assemble(&Reads::from_letters(&reads), &options(31, 1)));

@@ -3,6 +3,11 @@
 //! Two haplotypes that differ in one base of a thousand share no read, and so are laid out apart. A *marker* is a pair of tokens that
 //! the drafts have only a few times. Haplotypes that are 1% apart share a tenth of their markers, and subgenomes that are 2% apart a
 //! hundredth. Each *section* of a draft looks for the one place of a longer draft at which it finds most of its markers again.
+//!
+//! A haplotype has one partner, and a third copy is at least twice as far from it. A section with a nearer one is *tied*, as those of
+//! three close subgenomes are.
+
+use std::collections::BTreeSet;
 
 use super::layout::{Draft, positions};
 use super::seeds::seed_of;
@@ -56,7 +61,7 @@ pub struct Marker {
     pub is_reversed: bool,
 }
 
-/// A marker of a section, and where a longer draft has it. The strand of that is relative to the section's.
+/// A marker of a section, and one of its other places if it has any. The strand of that is relative to the section's.
 pub type Sighting = (Site, Option<Marker>);
 
 /// That a section runs alongside a longer draft.
@@ -66,6 +71,10 @@ pub struct Allele {
     pub own: Site,
     /// The same cut in that draft, and whether that runs the other way.
     pub other: Marker,
+    /// The percentage of the section's markers that it has there.
+    pub shared_percent: u8,
+    /// Whether the section has a third copy that is too near.
+    pub is_tied: bool,
 }
 
 impl Draft {
@@ -109,25 +118,34 @@ impl Site {
 
 /// What all places of one pair of tokens say to their sections.
 pub fn sightings(places: &[Marker]) -> impl Iterator<Item = Sighting> {
-    let (first, places) = (places.iter().min(), if places.len() <= MOST_COPIES { places } else { &[] });
-    places.iter().map(move |own| {
-        let longer = first.filter(|first| first.site.draft < own.site.draft);
-        (own.site, longer.map(|it| Marker { is_reversed: it.is_reversed != own.is_reversed, ..*it }))
+    let places = if places.len() <= MOST_COPIES { places } else { &[] };
+    places.iter().flat_map(move |own| {
+        let others = places.iter().filter(move |it| *it != own);
+        let others = others.map(|it| Some(Marker { is_reversed: it.is_reversed != own.is_reversed, ..*it }));
+        others.chain((places.len() == 1).then_some(None)).map(|other| (own.site, other))
     })
 }
 
 impl Allele {
     /// The allele that all sightings of one section show, if any.
     pub fn of_section(sightings: &[Sighting]) -> Option<Self> {
-        let mut all = Vec::from_iter(sightings.iter().filter_map(|&(own, other)| Some(Self { own, other: other? })));
+        let markers = BTreeSet::from_iter(sightings.iter().map(|it| it.0)).len();
+        let seen = |&(own, other): &Sighting| Some(Self { own, other: other?, shared_percent: 0, is_tied: false });
+        let mut all = Vec::from_iter(sightings.iter().filter_map(seen));
         all.sort_unstable_by_key(|it| (it.course(), it.diagonal(), *it));
         let alongside = |first: usize| {
             let is_near =
                 |it: &Self| it.course() == all[first].course() && it.diagonal() - all[first].diagonal() <= BAND;
             &all[first..][..all[first..].partition_point(is_near)]
         };
-        let best = (0..all.len()).map(alongside).max_by_key(|it| it.len())?;
-        (best.len() >= 2 && best.len() * MARKERS_PER_SHARED >= sightings.len()).then(|| best[best.len() / 2])
+        let copies = (0..all.len()).map(alongside).filter(|it| it.len() >= markers.div_ceil(MARKERS_PER_SHARED).max(2));
+        let best = copies.clone().filter(|it| it[0].other.site.draft < it[0].own.draft).max_by_key(|it| it.len())?;
+        let is_third = |it: &&[Self]| {
+            it[0].course() != best[0].course() || (it[0].diagonal() - best[0].diagonal()).abs() > 4 * BAND
+        };
+        // Twice the differences leave the square of the share.
+        let is_tied = copies.filter(is_third).any(|third| third.len() * markers > best.len() * best.len());
+        Some(Self { shared_percent: (100 * best.len() / markers).min(100) as u8, is_tied, ..best[best.len() / 2] })
     }
 
     /// The other draft, and whether it runs the other way.

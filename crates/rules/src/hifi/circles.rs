@@ -1,18 +1,25 @@
 //! Writes each organelle once.
 //!
 //! A plastid has an inverted repeat that is longer than the reads, and a mitochondrion often has several repeats. They recombine, so
-//! every way through them is as true as any other. So deep unitigs that are linked only to each other are laid out as the
-//! shortest circle that has them all.
+//! every way through them is as true as any other. So deep unitigs of one depth are laid out as the shortest circle that has them
+//! all. It may pass through deeper ones, which are its repeats, or which it shares with another molecule.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::Vertex;
 use super::graph::Graph;
+use super::layout::Draft;
 
 /// A unitig is deep from this percentage of the genome's depth.
 const DEEP_PERCENT: u128 = 180;
+/// A circle that is linked to the genome could be a tandem array, unless it has a unitig of its own that is so deep and so long.
+const LINKED_PERCENT: u128 = 500;
+const LINKED_SPAN: u128 = 20_000;
+/// A unitig of fewer reads has no depth to speak of.
+const FEWEST_READS: usize = 4;
 /// An organelle has at most so many unitigs, and so many compressed bases.
-const MOST_UNITIGS: usize = 12;
+const MOST_UNITIGS: usize = 16;
 const LONGEST: u128 = 1_500_000;
 /// The search for its circle takes at most so many steps.
 const MOST_STEPS: usize = 20_000;
@@ -24,6 +31,8 @@ type Strand = Vertex;
 struct Linked<'a> {
     graph: &'a Graph,
     unitigs: &'a [Vec<Vertex>],
+    /// The depth of each, as a percentage of the genome's, and its compressed bases.
+    sizes: Vec<[u128; 2]>,
     /// The strand that begins with each vertex.
     starts: BTreeMap<Vertex, Strand>,
 }
@@ -40,12 +49,21 @@ impl Linked<'_> {
         self.graph.arcs(last).iter().filter_map(|arc| self.starts.get(&arc.to).copied())
     }
 
-    /// The unitigs that one is linked to in any way, unless they are too many.
-    fn component(&self, first: u32) -> Option<Vec<u32>> {
+    /// The unitigs that one is linked to directly.
+    fn neighbours(&self, number: u32) -> impl Iterator<Item = u32> {
+        [false, true].into_iter().flat_map(move |reverse| self.onward(Strand::new(number, reverse))).map(Strand::read)
+    }
+
+    fn depth(&self, number: u32) -> Option<u128> {
+        (self.unitigs[number as usize].len() >= FEWEST_READS).then(|| self.sizes[number as usize][0])
+    }
+
+    /// The unitigs that one is linked to through others that are not much thinner, unless they are too many.
+    fn component(&self, first: u32, depth: u128) -> Option<Vec<u32>> {
         let (mut found, mut done) = (vec![first], 0);
         while let Some(&number) = found.get(done) {
-            for next in [false, true].into_iter().flat_map(|reverse| self.onward(Strand::new(number, reverse))) {
-                found.extend((!found.contains(&next.read())).then_some(next.read()));
+            for next in self.neighbours(number).filter(|&it| self.depth(it).is_none_or(|it| 5 * it >= 2 * depth)) {
+                found.extend((!found.contains(&next)).then_some(next));
             }
             done += 1;
             if found.len() > MOST_UNITIGS {
@@ -55,17 +73,30 @@ impl Linked<'_> {
         Some(found)
     }
 
-    /// The shortest walk from the first of some unitigs back to it that has them all, and none more than twice.
-    fn circle(&self, component: &[u32]) -> Option<Vec<Strand>> {
+    /// The molecule that a deep unitig is of, if that is a circle.
+    fn molecule(&self, first: u32) -> Option<Vec<Strand>> {
+        let [depth, span] = self.sizes[first as usize];
+        let component = self.component(first, depth)?;
+        let is_genome = |it: u32| self.depth(it).is_some_and(|it| it < DEEP_PERCENT);
+        let touches_genome = |&number: &u32| is_genome(number) || self.neighbours(number).any(is_genome);
+        let is_apart = !component.iter().any(touches_genome) || depth >= LINKED_PERCENT && span >= LINKED_SPAN;
+        let is_small = component.iter().map(|&it| self.sizes[it as usize][1]).sum::<u128>() <= LONGEST;
+        let is_own = |&it: &u32| self.depth(it).is_some_and(|it| 3 * it >= 2 * depth && 2 * it <= 3 * depth);
+        (is_apart && is_small)
+            .then(|| self.circle(&component, &Vec::from_iter(component.iter().copied().filter(is_own))))?
+    }
+
+    /// The shortest walk within some unitigs from the first back to it that has the `wanted` ones, and none more than twice.
+    fn circle(&self, component: &[u32], wanted: &[u32]) -> Option<Vec<Strand>> {
         let first = Strand::new(component[0], false);
         let mut walks = std::collections::VecDeque::from([vec![first]]);
         for _ in 0..MOST_STEPS {
             let walk = walks.pop_front()?;
             let times = |number: u32| walk.iter().filter(|it| it.read() == number).count();
             for next in self.onward(walk[walk.len() - 1]) {
-                if next == first && component.iter().all(|&number| times(number) > 0) {
+                if next == first && wanted.iter().all(|&number| times(number) > 0) {
                     return Some(walk);
-                } else if times(next.read()) < 2 {
+                } else if component.contains(&next.read()) && times(next.read()) < 2 {
                     walks.push_back([&walk[..], &[next]].concat());
                 }
             }
@@ -75,28 +106,29 @@ impl Linked<'_> {
 }
 
 impl Graph {
-    /// Takes the unitigs of the organelles out of all, and gives their circles.
-    pub(super) fn take_circles(&self, unitigs: &mut Vec<Vec<Vertex>>) -> Vec<Vec<Vertex>> {
+    /// Takes the organelles out of the graph. A stretch that they share with other sequence stays in it too.
+    pub(super) fn take_circles(&mut self) -> Vec<Draft> {
+        let unitigs = self.unitigs();
         let ends = |(number, path): (u32, &Vec<Vertex>)| {
             [(path[0], Strand::new(number, false)), (path[path.len() - 1].flipped(), Strand::new(number, true))]
         };
-        let starts = (0..).zip(&*unitigs).flat_map(ends).filter(|it| self.entries(it.0) > 0).collect();
-        let (linked, genome) = (Linked { graph: self, unitigs, starts }, self.size(&*unitigs));
+        let starts = (0..).zip(&unitigs).flat_map(ends).filter(|it| self.entries(it.0) > 0).collect();
+        let genome = self.usual_depth(&unitigs);
+        let size = |[weight, span]: [u128; 2]| [100 * weight * genome[1] / (span * genome[0]).max(1), span];
+        let sizes = unitigs.iter().map(|path| size(self.size(path))).collect();
+        let linked = Linked { graph: self, unitigs: &unitigs, sizes, starts };
+        let mut deep = Vec::from_iter((0..unitigs.len() as u32).filter(|&it| linked.depth(it) >= Some(DEEP_PERCENT)));
+        deep.sort_by_key(|&it| Reverse(linked.sizes[it as usize][1]));
         let (mut circles, mut is_taken) = (Vec::new(), vec![false; unitigs.len()]);
-        for first in 0..unitigs.len() as u32 {
-            let Some(component) = linked.component(first).filter(|it| it.len() > 1 && it.iter().min() == Some(&first))
-            else {
-                continue;
-            };
-            let [weight, span] = self.size(component.iter().map(|&number| &unitigs[number as usize]));
-            let is_organelle = span <= LONGEST && 100 * weight * genome[1] >= DEEP_PERCENT * genome[0] * span;
-            if let Some(circle) = is_organelle.then(|| linked.circle(&component)).flatten() {
-                circles.push(circle.into_iter().flat_map(|strand| linked.path(strand)).collect());
-                component.into_iter().for_each(|number| is_taken[number as usize] = true);
-            }
+        for first in deep {
+            let Some(circle) = (!is_taken[first as usize]).then(|| linked.molecule(first)).flatten() else { continue };
+            circle.iter().for_each(|strand| is_taken[strand.read() as usize] = true);
+            circles.push(self.draft(&Vec::from_iter(circle.into_iter().flat_map(|it| linked.path(it))), true));
         }
-        let mut is_taken = is_taken.into_iter();
-        unitigs.retain(|_| is_taken.next() == Some(false));
+        let leads_out = |strand| linked.onward(strand).any(|it| !is_taken[it.read() as usize]);
+        let is_shared = |number| [false, true].into_iter().all(|reverse| leads_out(Strand::new(number, reverse)));
+        let own = Vec::from_iter((0..unitigs.len()).filter(|&it| is_taken[it] && !is_shared(it as u32)));
+        own.into_iter().flat_map(|number| &unitigs[number]).for_each(|&vertex| self.take(vertex));
         circles
     }
 }

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 
 use super::Vertex;
 use super::graph::Graph;
+use super::layout::quantile;
 use super::overlaps::Arc;
 
 /// No step is repeated more often, though somewhere in a large graph each pass makes way for another.
@@ -48,8 +49,9 @@ impl Way {
 }
 
 impl Graph {
+    /// Removes what errors and short repeats have added.
     pub(super) fn clean(&mut self) {
-        let [small, large] = BUBBLE_READS;
+        let [small, _] = BUBBLE_READS;
         self.tidy(small);
         for percent in [30, 50, 70, 85] {
             self.unlink_all(|graph, from, arc| {
@@ -67,6 +69,11 @@ impl Graph {
                 self.tidy(small);
             }
         }
+    }
+
+    /// Then leaves one way through each loop and each long bubble.
+    pub(super) fn simplify(&mut self) {
+        let [_, large] = BUBBLE_READS;
         self.open_loops();
         self.tidy(large);
         for percent in [30, 50] {
@@ -211,20 +218,27 @@ impl Graph {
         }
     }
 
-    /// The weight of some paths, and the compressed bases by which their reads advance.
-    pub(super) fn size<'a>(&self, paths: impl IntoIterator<Item = &'a Vec<Vertex>>) -> [u128; 2] {
-        paths.into_iter().flatten().fold([0; 2], |[weight, span], &vertex| {
+    /// The weight of a path, and the compressed bases by which its reads advance.
+    pub(super) fn size(&self, path: &[Vertex]) -> [u128; 2] {
+        path.iter().fold([0; 2], |[weight, span], &vertex| {
             let (node, overlap) = (self.node(vertex), self.arcs(vertex).first().map_or(0, |arc| arc.overlap));
             [weight + u128::from(node.weight), span + u128::from(node.span.saturating_sub(overlap))]
         })
     }
 
+    /// A weight and a span that have the median depth of all bases.
+    pub(super) fn usual_depth(&self, unitigs: &[Vec<Vertex>]) -> [u128; 2] {
+        const SPAN: u128 = 1 << 24;
+        let depth = |[weight, span]: [u128; 2]| ((weight * SPAN / span.max(1)) as i64, span as usize);
+        [quantile(unitigs.iter().map(|path| depth(self.size(path))).collect(), 50) as u128, SPAN]
+    }
+
     /// Opens each loop that is no deeper than the genome, so that it is passed once.
     fn open_loops(&mut self) {
         let unitigs = self.unitigs();
-        let genome = self.size(&unitigs);
+        let genome = self.usual_depth(&unitigs);
         let is_single_loop = |path: &&Vec<Vertex>| {
-            let (first, last, [weight, len]) = (path[0], path[path.len() - 1], self.size([*path]));
+            let (first, last, [weight, len]) = (path[0], path[path.len() - 1], self.size(path));
             let is_loop = self.arcs(last).len() == 2 && self.entries(first) == 2 && self.arc(last, first).is_some();
             path.len() > TIP_READS && is_loop && 10 * weight * genome[1] <= 14 * genome[0] * len
         };

@@ -19,10 +19,20 @@ pub struct Node {
     pub support: u32,
 }
 
+/// What has become of a read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    InUse,
+    /// Cleaning has removed it.
+    Removed,
+    /// It is in a draft.
+    LaidOut,
+}
+
 /// The graph. Each arc has its mirror image on the other strand.
 pub struct Graph {
     nodes: Vec<Node>,
-    is_alive: Vec<bool>,
+    states: Vec<State>,
     /// Those of each vertex are together. The ones that are in use come first, the longest overlap first.
     arcs: Vec<Arc>,
     /// For each vertex, where its arcs begin, how many it has, and how many are in use.
@@ -65,7 +75,7 @@ impl Graph {
             *list = (at, list.1 + 1, list.1 + 1);
         }
         let arcs = given.into_iter().map(|(_, arc)| Arc { to: numbered(arc.to), ..arc }).collect();
-        Self { is_alive: vec![true; nodes.len()], nodes, arcs, lists }
+        Self { states: vec![State::InUse; nodes.len()], nodes, arcs, lists }
     }
 
     /// Numbers them along their longest overlaps instead. Neighbours are then together in memory, which makes cleaning several times as fast.
@@ -91,7 +101,7 @@ impl Graph {
         }
         arcs.iter_mut().for_each(|arc| arc.to = Vertex::new(numbers[arc.to.read() as usize], arc.to.is_reversed()));
         let nodes = order.into_iter().map(|read| self.nodes[read as usize]).collect();
-        Self { nodes, is_alive: self.is_alive, arcs, lists }
+        Self { nodes, states: self.states, arcs, lists }
     }
 
     pub(super) fn node(&self, vertex: Vertex) -> Node {
@@ -145,15 +155,22 @@ impl Graph {
                 self.unlink(from, arc.to);
             }
         }
-        self.is_alive[vertex.read() as usize] = false;
+        self.states[vertex.read() as usize] = State::Removed;
+    }
+
+    /// Removes a read that is in a draft, so that it does not come back.
+    pub(super) fn take(&mut self, vertex: Vertex) {
+        self.remove(vertex);
+        self.states[vertex.read() as usize] = State::LaidOut;
     }
 
     /// Leaves just the reads that have been removed, with all arcs that they had among each other.
     pub(super) fn invert(&mut self) {
-        self.is_alive.iter_mut().for_each(|is_alive| *is_alive ^= true);
+        let inverted = |state| if state == State::Removed { State::InUse } else { State::LaidOut };
+        self.states.iter_mut().for_each(|state| *state = inverted(*state));
         for vertex in self.vertices() {
             let (start, all, _) = self.lists[vertex.index()];
-            let is_used = |arc: &Arc| self.is_alive[vertex.read() as usize] && self.is_alive[arc.to.read() as usize];
+            let is_used = |arc: &Arc| [vertex, arc.to].iter().all(|it| self.states[it.read() as usize] == State::InUse);
             let arcs = &mut self.arcs[start as usize..][..all.into()];
             arcs.sort_unstable_by_key(|arc| (!is_used(arc), std::cmp::Reverse(arc.overlap), arc.to));
             self.lists[vertex.index()].2 = arcs.iter().filter(|arc| is_used(arc)).count() as u8;
@@ -170,7 +187,7 @@ impl Graph {
 
     /// All paths that do not branch, each on one strand.
     pub(super) fn unitigs(&self) -> Vec<Vec<Vertex>> {
-        let (mut is_left, mut unitigs) = (self.is_alive.clone(), Vec::new());
+        let (mut is_left, mut unitigs) = (Vec::from_iter(self.states.iter().map(|&it| it == State::InUse)), Vec::new());
         for vertex in self.vertices().step_by(2) {
             if std::mem::take(&mut is_left[vertex.read() as usize]) {
                 let mut claim = |it: &Vertex| std::mem::take(&mut is_left[it.read() as usize]);

@@ -12,6 +12,11 @@ const LEAST_WEIGHT: u64 = 3;
 /// Cleaning makes alternates only of paths with fewer compressed bases than this.
 const LONGEST_REMOVED: i64 = 80_000;
 
+/// A short one is an allele if its reads have this percentage of the usual support. Otherwise it is an error that recurs.
+const ALLELE_PERCENT: i64 = 40;
+/// The reads that share such an error make no longer path.
+const MOST_ERRONEOUS_READS: usize = 12;
+
 /// A read in a draft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Member {
@@ -42,6 +47,14 @@ pub(super) fn positions(members: &[Member]) -> Vec<i64> {
     positions
 }
 
+/// The least of some values below which lies some percentage of their weights, or 0 if there are none.
+pub(super) fn quantile(mut weighted: Vec<(i64, usize)>, percent: usize) -> i64 {
+    weighted.sort_unstable();
+    let mut left = percent * weighted.iter().map(|it| it.1).sum::<usize>() / 100;
+    let is_reached = |&(_, weight): &(i64, usize)| left.checked_sub(weight).inspect(|&rest| left = rest).is_none();
+    weighted.into_iter().find(is_reached).map_or(0, |it| it.0)
+}
+
 impl Draft {
     /// Its compressed bases.
     pub fn span(&self) -> i64 {
@@ -68,27 +81,33 @@ impl Graph {
     /// Cleans the graph and gives its paths, the longest first. After them come the alternates: the short paths of what cleaning has
     /// removed. A long one may have lain between two repeats that another chromosome has too, so purging decides about it.
     pub fn lay_out(mut self) -> Vec<Draft> {
-        self.clean();
-        let mut drafts = self.drafts(false);
+        let supports = self.vertices().step_by(2).map(|it| (self.node(it).support.into(), 1));
+        let usual_support = quantile(supports.collect(), 50);
+        let mut drafts = self.drafts(|_, _| true);
         self.invert();
-        self.clean();
-        drafts
-            .extend(self.drafts(true).into_iter().map(|it| Draft { is_alternate: it.span() < LONGEST_REMOVED, ..it }));
+        let is_well_read = |graph: &Self, path: &[Vertex]| {
+            let support = quantile(path.iter().map(|&it| (graph.node(it).support.into(), 1)).collect(), 50);
+            path.len() > MOST_ERRONEOUS_READS || path.len() > 1 && 100 * support >= ALLELE_PERCENT * usual_support
+        };
+        let removed = self.drafts(is_well_read);
+        drafts.extend(removed.into_iter().map(|it| Draft { is_alternate: it.span() < LONGEST_REMOVED, ..it }));
         drafts.sort_by_cached_key(|draft| (draft.is_alternate, Reverse(draft.span())));
         drafts
     }
 
-    fn drafts(&self, is_alternate: bool) -> Vec<Draft> {
-        let is_kept = |path: &Vec<Vertex>| self.weight(path) >= LEAST_WEIGHT && (path.len() > 1 || !is_alternate);
-        let mut unitigs = self.unitigs();
-        let circles = self.take_circles(&mut unitigs).into_iter().map(|path| self.draft(&path, true, is_alternate));
+    fn drafts(&mut self, is_wanted: impl Fn(&Self, &[Vertex]) -> bool) -> Vec<Draft> {
+        self.clean();
+        let mut drafts = self.take_circles();
+        self.simplify();
+        drafts.extend(self.take_circles());
         let is_closed = |path: &[Vertex]| self.arcs(path[path.len() - 1]).len() == 1 && self.entries(path[0]) == 1;
-        let others = unitigs.into_iter().filter(is_kept).map(|path| self.draft(&path, is_closed(&path), is_alternate));
-        circles.chain(others).collect()
+        let kept = self.unitigs().into_iter().filter(|path| self.weight(path) >= LEAST_WEIGHT && is_wanted(self, path));
+        drafts.extend(kept.map(|path| self.draft(&path, is_closed(&path))));
+        drafts
     }
 
     /// A path that `may_close` is a circle if its last read leads to its first.
-    fn draft(&self, path: &[Vertex], may_close: bool, is_alternate: bool) -> Draft {
+    pub(super) fn draft(&self, path: &[Vertex], may_close: bool) -> Draft {
         let (first, last) = (path[0], path[path.len() - 1]);
         let closing = self.arc(last, first).filter(|_| may_close);
         let entries = path.windows(2).map(|two| self.arc(two[0], two[1]).expect("it is a path"));
@@ -101,6 +120,6 @@ impl Graph {
             }
         };
         let entries = [closing.unwrap_or(Arc { to: first, ..Arc::default() })].into_iter().chain(entries);
-        Draft { members: entries.map(member).collect(), is_circular: closing.is_some(), is_alternate }
+        Draft { members: entries.map(member).collect(), is_circular: closing.is_some(), is_alternate: false }
     }
 }

@@ -1,13 +1,13 @@
 //! Leaves one haplotype in the contigs, and makes alternates of the other.
 //!
 //! The [alleles](super::alleles) of neighbouring sections make *runs*. The runs of a draft are cut out of it, and what is left are its
-//! *pieces*. Where a run goes on to the end of the longer draft, the piece that follows is joined to that end. So each haplotype
+//! *pieces*. Where a run of a heterozygous sample goes on to the end of the longer draft, the piece that follows is joined to that end. So each haplotype
 //! carries the contig across the other's breaks.
 
 use std::cmp::Reverse;
 
 use super::alleles::{Allele, SECTION, Site};
-use super::layout::{Draft, Member, positions};
+use super::layout::{Draft, Member, positions, quantile};
 use super::overlaps::Arc;
 use crate::{Haplotypes, Options};
 
@@ -22,6 +22,8 @@ const FEWEST_TO_JOIN: usize = 6;
 /// A sample is heterozygous throughout if the runs are this percentage of its drafts. They would be half.
 /// In any other, only the runs count whose depths show it.
 const HETEROZYGOUS_PERCENT: i64 = 35;
+/// Copies that share this percentage of their markers are under 0.3% apart, which subgenomes hardly are.
+const NEAR_PERCENT: usize = 50;
 /// A depth is the weight of the reads that begin within so many compressed bases.
 const DEPTH_SPAN: i64 = 1 << 20;
 /// It is measured in windows of so many members.
@@ -35,6 +37,12 @@ struct Run {
     /// The first and the last.
     ends: [Allele; 2],
     sections: usize,
+    /// Those of them that are tied.
+    tied: usize,
+    /// The sum of their percentages of shared markers.
+    shared: usize,
+    /// Whether it is sure enough to join two drafts.
+    may_join: bool,
 }
 
 impl Run {
@@ -48,9 +56,13 @@ impl Run {
             let shift = |run: &Self| (run.ends[1].diagonal() - next.diagonal()).abs();
             let fitting =
                 open.iter_mut().filter(|run| run.ends[1].course() == next.course() && shift(run) <= LONGEST_INSERTION);
+            let (tied, shared) = (usize::from(next.is_tied), usize::from(next.shared_percent));
             match fitting.max_by_key(|run| run.sections) {
-                Some(run) => *run = Self { ends: [run.ends[0], next], sections: run.sections + 1 },
-                None => open.push(Self { ends: [next; 2], sections: 1 }),
+                Some(run) => {
+                    let (sections, tied, shared) = (run.sections + 1, run.tied + tied, run.shared + shared);
+                    *run = Self { ends: [run.ends[0], next], sections, tied, shared, may_join: false };
+                }
+                None => open.push(Self { ends: [next; 2], sections: 1, tied, shared, may_join: false }),
             }
         }
         runs.extend(open);
@@ -66,14 +78,31 @@ impl Run {
         i64::from(self.ends[1].own.position - self.ends[0].own.position + SECTION)
     }
 
-    /// Whether the reads of both drafts together are too few for two copies, or those of its own for half of one.
-    fn is_thin(&self, drafts: &[Draft], full_depth: i64) -> bool {
-        let of_sites = |[one, other]: [Site; 2]| {
+    fn is_near(&self) -> bool {
+        self.shared >= NEAR_PERCENT * self.sections
+    }
+
+    fn is_tied(&self) -> bool {
+        2 * self.tied > self.sections
+    }
+
+    /// The weight and the span of its own members, and those of the other draft's.
+    fn sizes(&self, drafts: &[Draft]) -> [[i64; 2]; 2] {
+        [self.ends.map(|it| it.own), self.ends.map(|it| it.other.site)].map(|[one, other]| {
             let members = one.member.min(other.member) as usize..=one.member.max(other.member) as usize;
             weight_and_span(&drafts[one.draft as usize].members[members])
-        };
-        let ([weight, span], other) =
-            (of_sites(self.ends.map(|it| it.own)), of_sites(self.ends.map(|it| it.other.site)));
+        })
+    }
+
+    /// The mean depth of the two drafts.
+    fn depth(&self, drafts: &[Draft]) -> i64 {
+        let [own, other] = self.sizes(drafts);
+        (own[0] + other[0]) * DEPTH_SPAN / (own[1] + other[1])
+    }
+
+    /// Whether the reads of both drafts together are too few for two copies, or those of its own for half of one.
+    fn is_thin(&self, drafts: &[Draft], full_depth: i64) -> bool {
+        let [[weight, span], other] = self.sizes(drafts);
         let (both, expected) = (weight + other[0], |span: i64| full_depth * span / DEPTH_SPAN);
         10 * weight < 3 * expected(span) || 10 * (both + 2 * both.isqrt()) < 8 * expected(span + other[1])
     }
@@ -89,11 +118,7 @@ fn weight_and_span(members: &[Member]) -> [i64; 2] {
 fn full_depth(drafts: &[Draft]) -> i64 {
     let depth = |[weight, span]: [i64; 2]| weight * DEPTH_SPAN / span;
     let windows = drafts.iter().flat_map(|draft| draft.members.chunks(WINDOW_MEMBERS));
-    let mut depths = Vec::from_iter(windows.map(|window| (depth(weight_and_span(window)), window.len())));
-    depths.sort_unstable();
-    let mut left = 3 * depths.iter().map(|it| it.1).sum::<usize>() / 4;
-    let is_reached = |&(_, members): &(i64, usize)| left.checked_sub(members).inspect(|&rest| left = rest).is_none();
-    depths.into_iter().find(is_reached).map_or(0, |it| it.0)
+    quantile(windows.map(|window| (depth(weight_and_span(window)), window.len())).collect(), 75)
 }
 
 /// One end of a piece.
@@ -132,7 +157,7 @@ impl Pieces {
         let is_within = draft == place.0
             && place.1 < ends[1].position
             && (ends[0].member..=ends[1].member).contains(&(site.member as usize));
-        let is_open = ends[other_side].joint.is_none() && !drafts[draft].is_circular && run.sections >= FEWEST_TO_JOIN;
+        let is_open = ends[other_side].joint.is_none() && !drafts[draft].is_circular && run.may_join;
         (is_within && is_open && (ends[other_side].position - place.1).abs() <= NEAR_END)
             .then_some((number, other_side))
     }
@@ -231,8 +256,28 @@ pub fn seeks_alleles(options: &Options) -> bool {
     options.haplotypes != Haplotypes::Keep
 }
 
+/// What the user has said about the haplotypes.
+#[derive(Clone, Copy)]
+pub struct Stated {
+    /// That all near copies are haplotypes.
+    collapses: bool,
+    /// The compressed bases in one haplotype.
+    genome_span: Option<u64>,
+}
+
+impl Stated {
+    /// Takes it from the options of a job whose reads have so many bases.
+    pub fn new(options: &Options, read_bases: u64) -> Self {
+        let size = options.genome_size.or(options.copy_depth_tenths.map(|tenths| 10 * read_bases / tenths.max(1)));
+        let genome_span = size.map(|size| size / 100 * COMPRESSED_PERCENT);
+        Self { collapses: options.haplotypes == Haplotypes::Collapse, genome_span }
+    }
+}
+
 /// The drafts without their other haplotype, and then the alternates. `alleles` are those of all sections, in any order.
-pub fn purged(mut drafts: Vec<Draft>, mut alleles: Vec<Allele>, options: &Options) -> Vec<Draft> {
+///
+/// Also says whether most of the genome was in pairs that could as well be two subgenomes.
+pub fn purged(mut drafts: Vec<Draft>, mut alleles: Vec<Allele>, stated: Stated) -> (Vec<Draft>, bool) {
     let alternates = drafts.split_off(drafts.partition_point(|draft| !draft.is_alternate));
     alleles.sort_unstable();
     let mut runs = vec![Vec::new(); drafts.len()];
@@ -240,18 +285,28 @@ pub fn purged(mut drafts: Vec<Draft>, mut alleles: Vec<Allele>, options: &Option
         let number = alleles[0].own.draft as usize;
         runs[number] = Run::all(alleles, drafts[number].span());
     }
-    let (all, in_runs) =
-        (drafts.iter().map(Draft::span).sum::<i64>(), runs.iter().flatten().map(Run::span).sum::<i64>());
+    let all = drafts.iter().map(Draft::span).sum::<i64>();
     // Close subgenomes look just like haplotypes, but make the genome as large as the drafts.
-    let fits_size = options.genome_size.is_some_and(|size| 100 * all as u64 <= size * COMPRESSED_PERCENT * 4 / 3);
-    let is_heterozygous =
-        options.haplotypes == Haplotypes::Collapse || 100 * in_runs >= HETEROZYGOUS_PERCENT * all && !fits_size;
+    let fits_size = stated.genome_span.map(|span| 3 * all as u64 <= 4 * span);
+    // More than two copies are haplotypes only on the user's word.
+    let is_pair = |run: &Run| !run.is_tied() || stated.collapses;
+    let pairs = || runs.iter().flatten().filter(|run| is_pair(run));
+    let in_pairs = pairs().map(Run::span).sum::<i64>();
+    let is_heterozygous = stated.collapses || 100 * in_pairs >= HETEROZYGOUS_PERCENT * all && fits_size != Some(true);
+    let is_doubtful = is_heterozygous
+        && !stated.collapses
+        && fits_size.is_none()
+        && 2 * pairs().filter(|run| run.is_near()).map(Run::span).sum::<i64>() < in_pairs;
+    let haplotype_depth = quantile(pairs().map(|run| (run.depth(&drafts), run.sections)).collect(), 50);
     let (full_depth, mut pieces) = (full_depth(&drafts), Pieces::default());
+    // Two drafts that each have the reads of both haplotypes are two copies.
+    let is_allele = |run: &Run| is_heterozygous && is_pair(run) && 3 * run.depth(&drafts) < 5 * haplotype_depth;
     for (number, mut runs) in runs.into_iter().enumerate() {
-        runs.retain(|run| is_heterozygous || run.is_thin(&drafts, full_depth));
+        runs.retain(|run| is_allele(run) || run.is_thin(&drafts, full_depth));
+        runs.iter_mut().for_each(|run| run.may_join = is_allele(run) && run.sections >= FEWEST_TO_JOIN);
         pieces.add(number, &runs, &drafts);
     }
     let mut contigs = pieces.joined(&drafts);
     contigs.sort_by_cached_key(|draft| Reverse(draft.span()));
-    contigs.into_iter().chain(pieces.rest(&drafts)).chain(alternates).collect()
+    (contigs.into_iter().chain(pieces.rest(&drafts)).chain(alternates).collect(), is_doubtful)
 }

@@ -19,8 +19,8 @@ const SLACK: i64 = 600;
 const MOST_TRIES: usize = 4;
 /// So many reads vote on a stretch.
 const MOST_VOTES: usize = 31;
-/// A contig ends where fewer reads than this go on, since they could not outvote their errors.
-const FEWEST_AT_END: u32 = 3;
+/// Fewer reads than this cannot outvote their errors. A contig ends where they go on alone, and within it their bases are doubtful.
+const FEWEST_VOTES: u32 = 3;
 /// Stands for a cut that a read lacks.
 const UNKNOWN: u32 = u32::MAX;
 
@@ -44,6 +44,8 @@ pub struct Piece {
     pub bases: Vec<u8>,
     /// The bases that the reads have there.
     pub read_bases: u64,
+    /// The stretches on which too few reads have voted, in order. They are written in lower case.
+    pub doubtful: Vec<Range<usize>>,
 }
 
 /// A read, with the place in its bases of each cut of the tile from the `first` on.
@@ -51,6 +53,8 @@ struct Placed<'a> {
     vote: Vote<'a>,
     first: usize,
     cuts: Vec<u32>,
+    /// Its differences from the tile, for each thousand tokens. HiFi reads differ tenfold in that.
+    noise: usize,
 }
 
 impl<'a> Placed<'a> {
@@ -85,7 +89,8 @@ impl<'a> Placed<'a> {
         for [at, there, len] in best.runs().map(|run| run.map(|it| it as usize)) {
             known[there - first..][..=len].copy_from_slice(&cuts[at..][..=len]);
         }
-        Some(Self { vote, first, cuts: known })
+        let noise = 1000 * (best.differences.len() + 1) / known.len();
+        Some(Self { vote, first, cuts: known, noise })
     }
 
     fn passed(&self) -> Range<usize> {
@@ -124,7 +129,7 @@ fn firm_cuts(reads: &[Placed], tokens: usize, [start, end]: [usize; 2], is_termi
         passing[read.passed()].iter_mut().for_each(|count| *count += 1);
         having[read.passed()].iter_mut().zip(&read.cuts).for_each(|(count, &at)| *count += u32::from(at != UNKNOWN));
     }
-    let is_sure = |&cut: &usize| having[cut] >= FEWEST_AT_END;
+    let is_sure = |&cut: &usize| having[cut] >= FEWEST_VOTES;
     let first = if is_terminal[0] { (start..=end).find(is_sure).unwrap_or(end) } else { start };
     let last = if is_terminal[1] { (first..=end).rfind(is_sure).unwrap_or(first) } else { end };
     (first..=last).filter(|&cut| 2 * having[cut] > if cut == first || cut == last { 0 } else { passing[cut] }).collect()
@@ -170,7 +175,7 @@ impl Tile {
 /// Appends the bases from the first of the `firm` cuts to the last. The reads are in the order of their first cuts.
 fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
     let (mut waiting, mut passing) = (reads.iter().peekable(), Vec::<&Placed>::new());
-    let (mut text, mut ranges, mut at) = (Vec::new(), Vec::new(), 0);
+    let (mut voting, mut text, mut ranges, mut at) = (Vec::new(), Vec::new(), Vec::new(), 0);
     while at + 1 < firm.len() {
         let from = firm[at];
         passing.extend(std::iter::from_fn(|| waiting.next_if(|read| read.first <= from)));
@@ -184,16 +189,23 @@ fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
             continue;
         };
         let piece = pieces.last_mut().expect("there is a first");
+        voting.clear();
+        voting.extend(passing.iter().filter_map(|&read| Some((read, read.between(from, firm[next])?))));
+        voting.sort_by_key(|it| it.0.noise);
+        // An odd number cannot tie.
+        voting.truncate(MOST_VOTES.min(voting.len() - 1 + voting.len() % 2));
         text.clear();
         ranges.clear();
-        for (read, range) in passing.iter().filter_map(|read| Some((read, read.between(from, firm[next])?))) {
-            if ranges.len() < MOST_VOTES {
-                ranges.push(text.len()..text.len() + range.len());
-                read.unpack(range, &mut text);
-            }
+        for (read, range) in &voting {
+            ranges.push(text.len()..text.len() + range.len());
+            read.unpack(range.clone(), &mut text);
         }
         let earlier = piece.bases.len();
         consensus(&Vec::from_iter(ranges.iter().map(|range| &text[range.clone()])), &mut piece.bases);
+        if voting.len() < FEWEST_VOTES as usize {
+            let joined = piece.doubtful.pop_if(|last| last.end == earlier);
+            piece.doubtful.push(joined.map_or(earlier, |it| it.start)..piece.bases.len());
+        }
         let depth: u64 = passing.iter().map(|read| u64::from(read.vote.weight)).sum();
         piece.read_bases += depth * (piece.bases.len() - earlier) as u64;
         at = next;

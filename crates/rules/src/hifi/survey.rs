@@ -57,9 +57,9 @@ impl fmt::Display for TooNoisy {
     }
 }
 
-/// Whether a sequence of this length is written.
-pub fn is_written(len: usize, options: &Options) -> bool {
-    len >= options.min_contig_len.max(HEADER_K)
+/// Whether a part of a draft with this length is written as an alternate, if it is written at all.
+pub fn is_alternate(len: usize, is_of_alternate: bool, options: &Options) -> Option<bool> {
+    (len >= HEADER_K).then_some(is_of_alternate || len < options.min_contig_len)
 }
 
 /// The sum of the counts of a contig's k-mers, given its length and the bases that the reads have in it.

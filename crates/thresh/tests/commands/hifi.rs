@@ -79,12 +79,15 @@ fn any_team_order_and_format_gives_the_reference() {
     for job in [
         "--nodes 1 -t 1 long.fq",
         "--nodes 5 -t 5 --batch-size 300K --long-reads two.fa,one.fa",
+        "--nodes 2 -t 2 --long-reads one.fa two.fa",
         "--nodes 3 -t 6 one.fa two.fa",
         "--nodes 2 -t 2 --no-trim long.bam",
     ] {
         sandbox.run(&format!("assemble --force --gfa -o out {job}"));
         sandbox.assert_same("out", "expected", job);
     }
+    sandbox.run("reference -t 4 --force --gfa -o expected --long-reads two.fa one.fa");
+    sandbox.assert_same("out", "expected", "the reference of a glob");
     assert_eq!(
         sandbox.read("out/graph.gfa").matches("\nP\t").count(),
         sandbox.read("out/contigs.fa").matches('>').count()
@@ -107,6 +110,15 @@ fn a_sample_that_is_far_too_deep_is_thinned_and_then_ordered_by_a_relative() {
         run["hifi"]
     );
     assert!(sandbox.path("out/scaffolds.fa").exists());
+}
+
+#[test]
+fn noisy_reads_beside_accurate_ones_do_no_harm() {
+    let genome = "--genome-size 900k --heterozygosity 0 --long-coverage 20 --long-reads";
+    let (sandbox, noisy) = (plant(&format!("{genome} hifi")), plant(&format!("{genome} nanopore")));
+    sandbox.run(&format!("assemble -t 3 --nodes 2 -o out long.fq --long-reads {}", noisy.path("long.fq").display()));
+    let score = score(&sandbox);
+    assert!(score.contigs == 3 && score.cuts <= 5 && score.covered_bases > 880_000, "{score}");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod circles;
 mod dips;
 mod figures;
 mod guesses;
+mod hifi;
 mod joins;
 mod losses;
 mod options;

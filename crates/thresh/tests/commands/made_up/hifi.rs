@@ -1,0 +1,91 @@
+//! Molecules that are put together letter by letter, and are read by HiFi alone.
+
+use serde_json::{Value, json};
+
+use super::{Sample, share_found};
+
+const READ: usize = 9000;
+
+impl Sample {
+    /// Reads each linear molecule and each circle so many times, assembles the reads as the reference does, and gives `run.json`.
+    fn assemble_hifi(&mut self, linear: &[(&str, usize)], circles: &[(&str, usize)], options: &str) -> Value {
+        let mut reads = Vec::new();
+        linear.iter().for_each(|&(letters, depth)| reads.extend(self.long_reads(letters, READ, depth)));
+        circles.iter().for_each(|&(letters, depth)| reads.extend(self.long_reads(&letters.repeat(depth), READ, 1)));
+        self.write_long_reads(&reads);
+        self.sandbox.run(&format!("assemble --nodes 3 -t 3 --force -o out {options} long.fa"));
+        self.sandbox.run(&format!("reference -t 3 --force -o expected {options} long.fa"));
+        self.sandbox.assert_same("out", "expected", options);
+        self.sandbox.json("out/run.json")
+    }
+
+    /// The lengths of the contigs, rounded to 10 kb.
+    fn contig_lengths(&self) -> Vec<usize> {
+        self.sequences("out/contigs.fa").iter().map(|it| (it.len() + 5000) / 10_000 * 10_000).collect()
+    }
+}
+
+#[test]
+fn a_contig_under_the_least_length_is_an_alternate() {
+    let mut sample = Sample::new(1);
+    let (chromosome, plasmid) = (sample.random(100_000), sample.random(30_000));
+    sample.assemble_hifi(&[(&chromosome, 20)], &[(&plasmid, 25)], "--min-contig-len 50000");
+    assert_eq!(sample.contig_lengths(), [100_000]);
+    assert!(share_found(&[plasmid], &sample.sequences("out/alternates.fa")) > 0.99);
+}
+
+#[test]
+fn circles_of_other_depths_that_share_a_repeat_stay_apart() {
+    let mut sample = Sample::new(2);
+    let [first, second] = [(); 2].map(|()| sample.random(20_000));
+    let chromosome = sample.random(200_000) + &first + &sample.random(180_000);
+    let [one, two, three] =
+        [(50_000, &first), (60_000, &second), (70_000, &second)].map(|it| sample.random(it.0) + it.1);
+    let run = sample.assemble_hifi(&[(&chromosome, 20)], &[(&one, 200), (&two, 50), (&three, 400)], "");
+    assert_eq!((sample.contig_lengths(), &run["hifi"]["circles"]), (vec![400_000, 90_000, 80_000, 70_000], &json!(3)));
+}
+
+#[test]
+fn three_close_subgenomes_stay_and_two_are_asked_about() {
+    let mut sample = Sample::new(3);
+    let ancestor = sample.random(200_000);
+    let [a, b, d] = [(); 3].map(|()| sample.mutated(&ancestor, 300));
+    let mut outcome = |molecules: &[&str], options: &str| {
+        let run = sample.assemble_hifi(&Vec::from_iter(molecules.iter().map(|&it| (it, 20))), &[], options);
+        (sample.contig_lengths().len(), run["warning_codes"].clone())
+    };
+    assert_eq!(outcome(&[&a, &b, &d], ""), (3, json!([])));
+    assert_eq!(outcome(&[&a, &b], ""), (1, json!(["doubtful-ploidy"])));
+    assert_eq!(outcome(&[&a, &b], "--copy-depth 20"), (2, json!([])));
+    assert_eq!(outcome(&[&a, &b], "--copy-depth 40"), (1, json!([])));
+}
+
+#[test]
+fn a_duplication_at_the_end_of_a_chromosome_joins_it_to_no_other() {
+    let mut sample = Sample::new(4);
+    let duplication = sample.random(150_000);
+    let one = sample.random(450_000) + &duplication;
+    let two = sample.mutated(&duplication, 150) + &sample.random(250_000);
+    let [other_one, other_two] = [&one, &two].map(|it| sample.mutated(it, 500));
+    sample.assemble_hifi(&[(&one, 18), (&other_one, 18), (&two, 18), (&other_two, 18)], &[], "");
+    assert_eq!(sample.contig_lengths(), [600_000, 400_000]);
+}
+
+#[test]
+fn an_error_that_recurs_is_no_alternate_and_what_two_reads_spell_is_in_lower_case() {
+    let mut sample = Sample::new(5);
+    let chromosome = sample.random(300_000);
+    let misread = sample.mutated(&chromosome, 60_000);
+    let run = sample.assemble_hifi(&[(&chromosome, 34), (&misread, 6)], &[], "");
+    assert_eq!((sample.contig_lengths(), &run["alternate_bases"]), (vec![300_000], &json!(0)));
+    assert!(!sample.sandbox.read("out/contigs.fa").lines().nth(1).unwrap().contains(char::is_lowercase));
+
+    let bridge = |from: usize| chromosome[from..from + 9000].to_owned();
+    let sides = [&chromosome[..100_000], &chromosome[102_000..200_000]].map(|it| sample.long_reads(it, READ, 20));
+    sample.write_long_reads(&[sides.concat(), vec![bridge(96_000), bridge(97_000)]].concat());
+    sample.sandbox.run("assemble --nodes 2 -t 2 --force -o out long.fa");
+    sample.sandbox.run("reference -t 2 --force -o expected long.fa");
+    sample.sandbox.assert_same("out", "expected", "two reads across a gap");
+    let lower = sample.sandbox.read("out/contigs.fa").lines().nth(1).unwrap().matches(char::is_lowercase).count();
+    assert!(sample.contig_lengths() == [200_000] && (2000..4000).contains(&lower), "{lower}");
+}
