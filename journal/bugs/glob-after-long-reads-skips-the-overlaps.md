@@ -6,7 +6,7 @@
 
 **Cause.** Reads under `--long-reads` were withheld whenever there were any others.
 
-**Fix.** If the others would be assembled by their overlaps, all are assembled together. The fear was that noisy reads under that option would spoil HiFi reads. They do not: with 3% of errors they share next to no seed.
+**Fix.** If the others would be assembled by their overlaps, all are assembled together. Noisy reads under that option did break a contig of HiFi reads at first, so a read is now dropped if its friends have under a quarter of its tokens.
 
 **Tests.** `any_team_order_and_format_gives_the_reference` and `noisy_reads_beside_accurate_ones_do_no_harm`.
 

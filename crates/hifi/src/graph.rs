@@ -6,7 +6,7 @@ use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
 use thresh_rules::hifi::tiles::Voter;
-use thresh_rules::hifi::{ReadId, Vertex};
+use thresh_rules::hifi::{Depth, ReadId, Vertex};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, all_to_all, together};
 
 use crate::Watcher;
@@ -87,8 +87,9 @@ pub struct Layout {
 /// Finds the overlaps of the reads, and reduces their graph.
 pub fn overlap(team: &Team, index: Index, watcher: &dyn Watcher) -> Result<Reduced> {
     let (summary, homes, contained) = (index.summary, index.homes, ReadSet::new(index.summary.ids));
+    let depth = Depth::of(&index.spectrum);
     let Mapped { lists: found, reads } = index.map(team, watcher, |read, source, matches, out| {
-        let overlaps = read.overlaps(matches);
+        let overlaps = read.overlaps(matches, depth);
         let own = (!overlaps.containers.is_empty()).then_some(&read.id);
         overlaps.contained.iter().chain(own).for_each(|&id| contained.insert(id));
         let Overlaps { support, containers, arcs, .. } = overlaps;

@@ -112,7 +112,7 @@ fn choose(
         }));
         match round.weight(&read, &counted, depth) {
             Some(weight) => {
-                visit(group_of(read.id, &counted, depth), Keyed(Of((read.id, weight)), depth.choose(&counted)))?
+                visit(group_of(read.id, &counted, depth), Keyed(Of((read.id, weight)), depth.choose(&counted, round)))?
             }
             None => thinned += 1,
         }

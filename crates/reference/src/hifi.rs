@@ -49,7 +49,7 @@ pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) ->
         let corrected = Index::new(&reads, round).map(|read, matches, depth| read.corrected(matches, round, depth));
         reads = corrected.into_iter().filter(|(_, read)| read.is_usable()).collect();
     }
-    let overlaps = Index::new(&reads, hifi::OVERLAPPING).map(|read, matches, _| read.overlaps(matches));
+    let overlaps = Index::new(&reads, hifi::OVERLAPPING).map(|read, matches, depth| read.overlaps(matches, depth));
     let mut drafts = string_graph(&reads, &overlaps).lay_out();
     if seeks_alleles(options) {
         let alleles = alleles(&drafts, &reads);
@@ -140,7 +140,7 @@ impl<'a> Index<'a> {
             let mut counted = Vec::from_iter(all.filter(|it| it.count > 1));
             counted.sort_unstable_by_key(|it| it.seed.at);
             let read = Read { weight: self.round.weight(read, &counted, depth)?, ..read.clone() };
-            let chosen = depth.choose(&counted);
+            let chosen = depth.choose(&counted, self.round);
             let matches = hifi::matches(&read.tokens, (&chosen, seed_len), &depth.hits(id, &chosen, listed), tokens_of);
             Some((id, work(&read, &matches, depth)))
         };

@@ -30,7 +30,7 @@ const BRIDGE_READS: usize = 3;
 struct Way {
     /// The arcs into the vertex that have yet to be followed.
     missing: usize,
-    /// The least support of the reads between the two.
+    /// The least support of the source and the reads between the two.
     support: u32,
     weight: u64,
     /// The compressed bases from the end of the source to that of the vertex.
@@ -41,10 +41,16 @@ struct Way {
 impl Way {
     /// Ways of one length are alleles, or one has an error that recurs. Their weights say little, since the reads that both contain
     /// count for either. Of other ways, the one that passes over a copy of a repeat has more support, but less weight.
+    /// One with far less support is a detour through reads that were corrected to another copy.
     fn is_better_than(self, other: Self) -> bool {
+        let is_miscorrected = self.support.max(other.support) > 3 * self.support.min(other.support) + 2;
         let are_alike =
             self.span.abs_diff(other.span) <= ALIKE_SPANS && self.weight.abs_diff(other.weight) <= ALIKE_WEIGHTS;
-        if are_alike { (self.support, self.weight) > (other.support, other.weight) } else { self.weight > other.weight }
+        if are_alike || is_miscorrected {
+            (self.support, self.weight) > (other.support, other.weight)
+        } else {
+            self.weight > other.weight
+        }
     }
 }
 
@@ -52,12 +58,12 @@ impl Graph {
     /// Removes what errors and short repeats have added.
     pub(super) fn clean(&mut self) {
         let [small, _] = BUBBLE_READS;
-        self.tidy(small);
-        for percent in [30, 50, 70, 85] {
+        for percent in [0, 30, 50, 70, 85] {
             self.unlink_all(|graph, from, arc| {
                 [from, arc.to.flipped()].iter().all(|&end| graph.is_beaten(end, arc.overlap, percent))
             });
-            self.tidy(small);
+            // The shortest overlaps pass over copies of tandem repeats, so they must not win a bubble.
+            if percent < 50 { _ = self.remove_tips() } else { self.tidy(small) }
         }
         // An arc that is much shorter than a rival at one end need only be shorter at the other.
         self.unlink_all(|graph, from, arc| {
@@ -196,7 +202,7 @@ impl Graph {
                     return None;
                 }
                 let (Way { support, weight, span, .. }, node) = (ways[&from], self.node(to));
-                let support = if from == source { support } else { support.min(self.node(from).support) };
+                let support = support.min(self.node(from).support);
                 let (weight, span) =
                     (weight + u64::from(node.weight), span + i64::from(node.span) - i64::from(overlap));
                 let new = Way { missing: self.entries(to), support, weight, span, from };

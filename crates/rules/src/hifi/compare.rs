@@ -35,7 +35,8 @@ pub struct Match<'a> {
     pub(super) differences: Vec<Difference>,
     /// The number of shared tokens.
     pub(super) shared: u32,
-    /// The greatest count of the seeds by which the partner was found.
+    /// The least and the greatest count of the seeds by which the partner was found.
+    pub(super) least_count: u32,
     pub(super) greatest_count: u32,
 }
 
@@ -68,6 +69,7 @@ impl<'a> Match<'a> {
             tails: [0; 2],
             differences: Vec::new(),
             shared: 1,
+            least_count: 0,
             greatest_count: 0,
         };
         found.extend::<0>(own);
@@ -153,15 +155,14 @@ pub fn matches<'a>(
                 tried.push(Match::new(own, partner, tokens, start));
             }
         }
-        let greatest_count = chosen[hits[hits.len() - 1].rank()].count;
+        let [least_count, greatest_count] = [0, hits.len() - 1].map(|at| chosen[hits[at].rank()].count);
         // In a tandem array, a longer match with one real difference is on the wrong diagonal.
         let is_choice = tried.len() > 1;
-        all.extend(
-            tried
-                .drain(..)
-                .max_by_key(|it| (is_choice && !it.has_conflict(own), it.score()))
-                .map(|it| Match { greatest_count, ..it }),
-        );
+        all.extend(tried.drain(..).max_by_key(|it| (is_choice && !it.has_conflict(own), it.score())).map(|it| Match {
+            least_count,
+            greatest_count,
+            ..it
+        }));
     }
     all
 }

@@ -21,6 +21,9 @@ const LEAVING: u32 = 100;
 /// A partner that differs for fewer compressed bases before it ends may just have an error there.
 const TELLING_TAIL: u32 = 500;
 
+/// A read is not used unless its friends have this percentage of its tokens. That takes under 1.5% of errors.
+const LEAST_SHARED_PERCENT: u32 = 25;
+
 /// That one partner has another allele than the read. Equal ones are neighbours in the order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Vote(u128);
@@ -144,6 +147,12 @@ impl<'a> Panel<'a> {
         self.narrowed(members)
     }
 
+    /// Whether they have too few of the read's tokens for it to be HiFi.
+    fn finds_noise(&self) -> bool {
+        let shared: u32 = self.iter().map(|it| it.shared).sum();
+        100 * shared < LEAST_SHARED_PERCENT * self.iter().map(|it| it.own[1] + 1 - it.own[0]).sum::<u32>()
+    }
+
     /// For each link, the allele that replaces it, if any outvotes the read. The best supported are taken first.
     fn edits(&self) -> Vec<Option<Vote>> {
         let winners = self.votes.chunk_by(Vote::is_alike).filter(|alike| alike.len() as u32 > self.against(alike[0]));
@@ -204,6 +213,7 @@ impl Read {
                 .filter(|_| round.thinning == Thinning::BySpanning && depth.0 < 2 * AMPLE_DEPTH)
                 .map_or(1, |count| deep::thinned(self.id, count, 2 * depth.0)),
         );
+        let weight = if friends.finds_noise() { 0 } else { weight };
         let edits = friends.edits();
         let breaks = friends.breaks(&edits);
         let (mut best, mut piece) = ((0, Vec::new()), Vec::with_capacity(own.len() + 4));

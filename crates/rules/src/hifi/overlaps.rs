@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::mem::replace;
 
 use super::compare::{GIVE_UP, Match};
-use super::{Read, ReadId, Token, Vertex, span};
+use super::{Depth, Read, ReadId, Token, Vertex, span};
 
 /// The least overlap, in compressed bases.
 const LEAST_OVERLAP: u32 = 700;
@@ -16,6 +16,9 @@ pub const MOST_ARCS: usize = 8;
 const REACH: u32 = 2;
 /// Two ways to the same read are the same if their lengths differ by less than this.
 const FUZZ: i64 = 1000;
+
+/// A seed with more copies than this does not say where in a tandem array a read lies.
+const BLIND_COPIES: u32 = 3;
 
 /// That the end of one read overlaps the start of another. Their *joint* is a cut that both have, in the middle of the overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,9 +117,17 @@ pub(super) fn support(len: usize, matches: &[&Match]) -> u32 {
     across.take(len.saturating_sub(outermost)).skip(outermost).min().unwrap_or(0) as u32
 }
 
+/// Whether a read lies in a tandem array.
+fn is_periodic(tokens: &[Token]) -> bool {
+    let mut ids = Vec::from_iter(tokens.iter().map(|it| it.id()));
+    ids.sort_unstable();
+    ids.dedup();
+    5 * ids.len() < 4 * tokens.len()
+}
+
 impl Read {
     /// Finds the overlaps among its matches.
-    pub fn overlaps(&self, matches: &[Match]) -> Overlaps {
+    pub fn overlaps(&self, matches: &[Match], depth: Depth) -> Overlaps {
         let (own, vertex, len) = (&self.tokens[..], Vertex::new(self.id, false), span(&self.tokens));
         let (mut found, mut containers, mut dovetails) = (Overlaps::default(), Vec::new(), Vec::new());
         let agreeing = Vec::from_iter(matches.iter().filter(|it| !it.has_conflict(own)));
@@ -140,6 +151,11 @@ impl Read {
         found
             .containers
             .extend(containers.iter().take(MOST_CONTAINERS).map(|&(_, vertex, offset)| Container { vertex, offset }));
+        // In a tandem array, an overlap without a rare seed would fit as well some units further on.
+        let is_blind = |it: &Match| it.least_count > BLIND_COPIES * depth.0;
+        if dovetails.iter().any(|it| is_blind(it.0)) && is_periodic(own) {
+            dovetails.retain(|it| !is_blind(it.0));
+        }
         for (it, is_first) in dovetails.into_iter().filter(|_| containers.is_empty()) {
             let [at, there] = it.joint();
             found.arcs.push(match is_first {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Spectrum, mix};
 
-use super::{ReadId, Token, Vertex};
+use super::{ReadId, Round, Thinning, Token, Vertex};
 
 /// A read uses one seed in so many tokens.
 const STRIDE: u32 = 16;
@@ -145,7 +145,7 @@ impl Depth {
     /// The seeds by which a read finds its partners, the rarest first. `counted` are in the order of the read.
     ///
     /// They are the best of each stride, and the good ones nearest to its ends. Repeats serve only a read that has too few others.
-    pub fn choose(self, counted: &[Counted]) -> Vec<Counted> {
+    pub fn choose(self, counted: &[Counted], round: Round) -> Vec<Counted> {
         let (usable, class) =
             (Vec::from_iter(counted.iter().copied().filter(|it| !self.is_hot(it.count))), |it: &Counted| {
                 self.class(it.count)
@@ -159,7 +159,10 @@ impl Depth {
         let is_good = |it: &&Counted| class(it) <= worst;
         best.retain(|it| is_good(&it));
         best.extend([usable.iter().find(is_good), usable.iter().rfind(is_good)].into_iter().flatten());
-        best.extend(super::deep::hot_seeds(counted, self));
+        // Only some of a hot seed's places are listed, so its overlaps would lack their rivals.
+        if round.thinning != Thinning::Never {
+            best.extend(super::deep::hot_seeds(counted, self));
+        }
         best.sort_unstable_by_key(|it| (it.count, it.seed.at));
         best.dedup();
         best
