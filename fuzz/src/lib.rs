@@ -137,6 +137,7 @@ pub fn configure(folder: &Path) -> Config {
             serve: true,
             parts: false,
             routing: Routing::Auto,
+            regroups: false,
             group_shards: None,
             most_gathered_bytes: None,
             work_stealing_from: 64,

@@ -52,6 +52,8 @@ pub struct Node<'a> {
 pub struct Tuning {
     /// The number of shards whose records travel together, if that is not to follow from the size of the job.
     pub group_shards: Option<usize>,
+    /// Whether the reads are regrouped by their place in the genome before they are counted.
+    pub regroups: bool,
     /// If each thread has at least this many batches, hosts that prove to be slow are given fewer shards.
     pub balance_from_batches: usize,
     /// Whether some member has begun the assembly in an earlier team, and so may remember some of that work.
@@ -117,7 +119,11 @@ impl Context<'_> {
     ) -> Result<Vec<S>> {
         self.progress.expect(own.len());
         let unvisited = AtomicUsize::new(own.len());
-        let states = self.team.share(TaskKind::OfBatch, own, inputs).for_each(new_state, |state, task| {
+        let tasks = match self.reads.are_regrouped {
+            true => self.team.keep(own),
+            false => self.team.share(TaskKind::OfBatch, own, inputs),
+        };
+        let states = tasks.for_each(new_state, |state, task| {
             let (is_own, batch) = (task.input.is_none(), self.reads.store.get(task.number)?);
             visit(state, task, &batch)?;
             if is_own {

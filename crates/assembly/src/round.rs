@@ -99,7 +99,8 @@ fn run_with<const W: usize>(
         }
     }
     let is_served = carried.contigs.is_none() && tables.served_round() == Some(spec);
-    let input = Input { context, carried: carried.contigs.as_ref(), least_kmers: 0, is_served };
+    let input =
+        Input { context, regrouped: &tables.regrouped, carried: carried.contigs.as_ref(), least_kmers: 0, is_served };
     let mut table = tables.for_input(&input);
     let of_bridges = Slot { key: digest(&(slot.key, "bridges")), ..slot };
     let mut bridges = of_bridges.find()?;

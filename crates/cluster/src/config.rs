@@ -46,6 +46,8 @@ pub struct JobSpec {
     pub most_copies: usize,
     /// How inserts travel.
     pub routing: Routing,
+    /// Whether the reads are regrouped by their place in the genome before they are counted.
+    pub regroups: bool,
     /// The number of shards whose records travel together. It follows from the size of the job, except in tests that
     /// make a small job send its shards as the largest do.
     pub group_shards: Option<usize>,

@@ -88,6 +88,19 @@ impl BatchBuilder {
         self.end_read(0);
     }
 
+    /// Adds a read of so many bases that begins with a word. Its bits beyond the last base must be zero.
+    #[inline(always)]
+    pub fn push_words(&mut self, words: &[[u8; 8]], bases: usize) {
+        let (held_bits, mut partial_word) = (2 * (self.bases % LANES), self.partial_word);
+        self.words.reserve(words.len() + 1);
+        self.words.extend(words.iter().chain([&[0; 8]]).map(|&word| {
+            let shifted = u128::from(u64::from_le_bytes(word)) << held_bits;
+            (std::mem::replace(&mut partial_word, (shifted >> 64) as u64) | shifted as u64).to_le()
+        }));
+        self.cut_to(self.bases + bases);
+        self.end_read(0);
+    }
+
     /// Adds a read of another batch.
     #[inline(always)]
     pub fn push_read(&mut self, read: PackedRead) {

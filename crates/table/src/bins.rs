@@ -1,6 +1,6 @@
 //! Where an owner keeps the super-k-mers that it receives until it counts them. There is one bin for each shard.
 //!
-//! The bins are [`Buckets`] of the node's pool, so they spill to disk when memory is short.
+//! The bins are [`Buckets`] of the node's pool, so they spill to disk when memory is short. Records that come coded stay so until they are counted.
 //!
 //! At the usual coverage most records are repeats of others. A bin that has grown enough is therefore *due* for merging:
 //! a worker takes the records that it has in memory, merges the equal ones, and puts the result back. This changes no
@@ -10,13 +10,11 @@
 //! [differences](crate::differences). The more records a bin has by then, the more of them are like another. So the pool keeps only
 //! plain records, and a bin has twice its share of it when its turn comes.
 
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
-use thresh_dna::with_width;
 use thresh_pool::{Buckets, Chunk, Pool};
 
 use crate::differences::{ByPartition, Coder, decode};
@@ -46,13 +44,11 @@ pub struct Bins {
     shards: Vec<u32>,
     /// The bin of each shard that messages are for, in ascending order.
     expected: RwLock<Vec<usize>>,
-    /// If shards are sent in groups, the records that have yet to be sorted into the bins.
-    unsorted: Option<Unsorted>,
+    /// If shards are sent in groups, the records that have yet to be sorted into the bins: the plain ones, and the coded ones.
+    unsorted: [Option<Unsorted>; 2],
     records: Buckets,
     /// The code of further records of each bin.
     coded: Buckets,
-    /// The size that those had before.
-    coded_bytes: Vec<AtomicUsize>,
     least_coded_bytes: usize,
     /// Counts the turns to be coded, which the bins take in order.
     turns: AtomicUsize,
@@ -91,10 +87,9 @@ impl Bins {
             k: plan.k(),
             shards,
             expected: RwLock::new((0..count).collect()),
-            unsorted: Unsorted::new(plan, count, pool),
+            unsorted: [(); 2].map(|()| Unsorted::new(plan, count, pool)),
             records: Buckets::for_bulk(count, plan.shard_bytes, SLACK, pool),
             coded: Buckets::for_bulk(count, plan.shard_bytes, SLACK, pool),
-            coded_bytes: (0..count).map(|_| AtomicUsize::new(0)).collect(),
             least_coded_bytes: (plan.shard_bytes / CODINGS_PER_BIN).max(LEAST_CODED_BYTES) as usize,
             turns: AtomicUsize::new(0),
             states: (0..count).map(|bin| Mutex::new(Some(state(bin)))).collect(),
@@ -120,10 +115,10 @@ impl Bins {
     pub fn add(&self, mut message: &[u8]) -> io::Result<()> {
         self.received_bytes.fetch_add(message.len() as u64, Relaxed);
         let expected = self.expected.read();
-        let append = |position: usize, records: &[u8]| self.append(&expected, position, records);
         while !message.is_empty() {
-            let (group, records) = message::take(&mut message)?;
-            match &self.unsorted {
+            let (group, is_coded, records) = message::take(&mut message)?;
+            let append = |position: usize, records: &[u8]| self.append(&expected, position, is_coded, records);
+            match &self.unsorted[usize::from(is_coded)] {
                 Some(unsorted) => unsorted.add(group, records, append)?,
                 None => append(group, records)?,
             }
@@ -134,14 +129,19 @@ impl Bins {
     /// Must be called between the last message and counting. After an error the bins must be dropped.
     pub fn flush(&self) -> io::Result<()> {
         let expected = self.expected.read();
-        let append = |position: usize, records: &[u8]| self.append(&expected, position, records);
-        self.unsorted.iter().try_for_each(|unsorted| unsorted.flush(append))
+        for (unsorted, is_coded) in self.unsorted.iter().flatten().zip([false, true]) {
+            unsorted.flush(|position, records| self.append(&expected, position, is_coded, records))?;
+        }
+        Ok(())
     }
 
     /// Appends records to the bin at this position among the expected ones.
-    fn append(&self, expected: &[usize], position: usize, records: &[u8]) -> io::Result<()> {
+    fn append(&self, expected: &[usize], position: usize, is_coded: bool, records: &[u8]) -> io::Result<()> {
         let bin = *expected.get(position).ok_or_else(|| io::Error::other("records came for a shard with no bin"))?;
         let mut state = self.lock(bin)?;
+        if is_coded {
+            return self.coded.append(bin, records);
+        }
         self.records.append(bin, records)?;
         if (1..=records.len()).contains(&state.bytes_until_due) {
             self.due_bins.lock().push(bin);
@@ -155,35 +155,25 @@ impl Bins {
         self.received_bytes.load(Relaxed)
     }
 
-    /// The size of the records that a shard's bin holds.
+    /// The size of the records and the code that a shard's bin holds.
     pub fn bytes_of(&self, shard: u32) -> usize {
-        self.bin_of(shard).map_or(0, |bin| self.records.bytes(bin) + self.coded_bytes[bin].load(Relaxed))
+        self.bin_of(shard).map_or(0, |bin| self.records.bytes(bin) + self.coded.bytes(bin))
     }
 
-    /// Copies the records of a shard that has all of them, so that another node can count it. Each chunk follows its length.
+    /// Copies the records of a shard that has all of them, so that another node can count it. They make a message for that shard alone.
     pub fn pack(&self, shard: u32) -> io::Result<Vec<u8>> {
         let mut packed = Vec::with_capacity(self.bytes_of(shard) + self.bytes_of(shard) / 256 + 64);
-        let (bin, k) = (self.bin_of(shard)?, self.k);
-        let mut add = |padded: &[u8]| {
-            let records = &padded[..padded.len() - SLACK];
-            packed.extend_from_slice(&(records.len() as u32).to_le_bytes());
-            packed.extend_from_slice(records);
-            Ok::<_, Infallible>(())
-        };
-        self.records.scan(bin, |padded| _ = add(padded))?;
-        self.coded.scan(bin, |padded| _ = with_width!(k, W => decode::<W, _>(RecordSlice { padded, k }, &mut add)))?;
+        for (buckets, is_coded) in [(&self.records, false), (&self.coded, true)] {
+            let add = |padded: &[u8]| message::append(&mut packed, (0, is_coded), &padded[..padded.len() - SLACK]);
+            buckets.scan(self.bin_of(shard)?, add)?;
+        }
         Ok(packed)
     }
 
     /// The bin of one shard that has been [packed](Self::pack).
-    pub fn unpack(plan: &Plan, shard: u32, mut packed: &[u8], pool: &Arc<Pool>) -> io::Result<Self> {
-        let bins = Self::new(plan, &[shard], pool);
-        while let Some((len, rest)) = packed.split_first_chunk() {
-            let (records, rest) = rest.split_at(u32::from_le_bytes(*len) as usize);
-            bins.records.append(0, records)?;
-            packed = rest;
-        }
-        Ok(bins)
+    pub fn unpack(plan: &Plan, shard: u32, packed: &[u8], pool: &Arc<Pool>) -> io::Result<Self> {
+        let bins = Self { unsorted: [None, None], ..Self::new(plan, &[shard], pool) };
+        bins.add(packed).map(|()| bins)
     }
 
     /// Removes the records that a due bin has in memory, and visits them in slices that end in [`SLACK`] further bytes.
@@ -220,7 +210,6 @@ impl Bins {
             for chunk in chunks {
                 sorted.add::<W>(chunk.padded());
                 let bytes = chunk.records().len();
-                self.coded_bytes[bin].fetch_add(bytes, Relaxed);
                 drop(chunk);
                 working.push(self.pool.reserve(bytes)?);
             }
@@ -255,7 +244,7 @@ impl Bins {
     ) -> io::Result<usize> {
         self.due_bins.lock().clear();
         let bin = self.bin_of(shard)?;
-        assert!(self.unsorted.as_ref().is_none_or(Unsorted::is_empty), "the bins have been flushed");
+        assert!(self.unsorted.iter().flatten().all(Unsorted::is_empty), "the bins have been flushed");
         let state = self.states[bin].lock().take().ok_or_else(|| already_counted(shard))?;
         self.coded.prefetch(bin);
         self.records.drain(bin, &mut visit)?;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use thresh_dna::{Instructions, with_width};
 use thresh_pool::Pool;
 
+use crate::differences::end_of_copies;
 use crate::plan::Plan;
 use crate::record::{Record, RecordSlice, SLACK};
 
@@ -75,8 +76,13 @@ impl Unsorted {
             || {
                 while offset < slice.len() {
                     let (sorted, entry) = (&mut by_shard[usize::from(records[offset])], slice.entry(offset + 1));
-                    Record::<W>::load(&records[entry.start..]).encode(entry.weight, slice.k, sorted);
-                    offset = entry.end;
+                    let end = end_of_copies(&records, entry);
+                    if end == entry.end {
+                        Record::<W>::load(&records[entry.start..]).encode(entry.weight, slice.k, sorted);
+                    } else {
+                        sorted.extend_from_slice(&records[offset + 1..end]);
+                    }
+                    offset = end;
                 }
             },
         ));

@@ -91,7 +91,7 @@ fn twin_of<const W: usize>(batches: &[Batch], k: usize) -> Twin<W> {
             let (strands, carried) = seen.entry(kmer.canonical(k)).or_default();
             let count = &mut strands[usize::from(kmer == kmer.canonical(k))];
             match batch.origin {
-                Origin::Reads => *count += 1,
+                Origin::Reads | Origin::Regrouped => *count += 1,
                 Origin::Repeated(times) => *count += times,
                 Origin::Carried => *carried = true,
             }
@@ -288,7 +288,9 @@ fn check<const W: usize>(plan: &Plan, batches: &[Batch], pool_bytes: u64, min_co
 fn check_each_k(seed: u64, pool_bytes: u64, min_count: u64, plan: impl Fn(&[Batch], usize) -> Plan) {
     let rng = &mut Rng::with_seed(seed);
     for k in KS {
-        let batches = hostile_batches(k, rng);
+        let mut batches = hostile_batches(k, rng);
+        let others = hostile_batches(k, &mut Rng::with_seed(seed + k as u64)).swap_remove(0);
+        batches.push(Batch { origin: Origin::Regrouped, ..others });
         with_width!(k, W => check::<W>(&plan(&batches, k), &batches, pool_bytes, min_count, rng));
     }
 }
@@ -548,6 +550,8 @@ fn bins_that_do_not_fit_go_to_disk_as_differences_and_count_the_same_here_and_on
             }
         }
         let (spilled, held) = (pool.spilled_bytes(), shards.iter().map(|&it| bins.bytes_of(it)).sum::<usize>());
+        let packed: usize = shards.iter().map(|&it| bins.pack(it).unwrap().len()).sum();
+        assert!((held..held + held / 100).contains(&packed), "a bin's size is what it takes to send it");
         for &shard in &shards {
             let other =
                 moves.then(|| Bins::unpack(&plan, shard, &bins.pack(shard).unwrap(), &Pool::unlimited()).unwrap());
@@ -556,7 +560,7 @@ fn bins_that_do_not_fit_go_to_disk_as_differences_and_count_the_same_here_and_on
         (spilled, held, solids)
     });
     assert!((1..plain.0 / 2).contains(&coded.0), "{} bytes were spilled, for {}", coded.0, plain.0);
-    assert!(2 * coded.1 > plain.1, "a bin's size includes what is coded");
+    assert!(coded.1 as u64 > coded.0, "a bin's size includes what is coded");
     assert!(plain.2 == coded.2 && plain.2 == moved.2);
 }
 

@@ -115,6 +115,7 @@ pub fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
         parts: cluster.parts,
         most_copies: cluster.copies.into(),
         routing: if cluster.relay { Routing::TwoHop } else { Routing::Auto },
+        regroups: cluster.regroup,
         group_shards: None,
         most_gathered_bytes: None,
         work_stealing_from: WORK_STEALING_FROM_BATCHES,

@@ -10,11 +10,14 @@ use thresh_table::Origin;
 
 use crate::carry::CarriedContigs;
 use crate::context::Context;
+use crate::regroup::Regrouped;
 use crate::stage::digest;
 
 /// The batches that one round counts.
+#[derive(Clone, Copy)]
 pub(crate) struct Input<'a> {
     pub context: &'a Context<'a>,
+    pub regrouped: &'a Regrouped,
     /// `None` in the first round.
     pub carried: Option<&'a CarriedContigs>,
     /// The table is divided at least as finely as for so many occurrences of k-mers.
@@ -52,7 +55,14 @@ impl Input<'_> {
                 Ok(())
             })?;
         }
-        context.scan_reads(is_wanted, new_state, |state, number, batch| visit(state, number, batch, Origin::Reads))?;
+        let origin = if context.reads.are_regrouped { Origin::Regrouped } else { Origin::Reads };
+        context.scan_reads(is_wanted, new_state, |state, number, batch| {
+            // The regrouped batches are needed again only after a fault, or for another round.
+            if context.reads.are_regrouped && context.node.memory < context.node.workload.liked() {
+                self.regrouped.forget(number);
+            }
+            visit(state, number, batch, origin)
+        })?;
         Ok(())
     }
 }

@@ -63,8 +63,7 @@ pub(super) struct Deliveries {
 }
 
 impl Deliveries {
-    /// The whole team must call this. Gives `None` if every inbox is complete. `inventories` are those that the placement
-    /// was made from.
+    /// The whole team must call this. `inventories` are those that the placement was made from.
     pub fn agree(
         input: &Input,
         plan: &Plan,
@@ -72,12 +71,9 @@ impl Deliveries {
         placement: &[(usize, ShardSource)],
         inboxes: &[Arc<Inbox>],
         notes: &Notes,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Self> {
         let team = input.context.team;
         let to_all = Destinations::new(plan, placement, notes, |_, _| true);
-        if to_all.ends.is_empty() {
-            return Ok(None);
-        }
         let is_old = |owner: usize, inbox| inbox < inventories[owner].inboxes.len();
         let to_new = Destinations::new(plan, placement, notes, |owner, inbox| !is_old(owner, inbox));
         let mut lacking = FixedBitSet::with_capacity(input.batches());
@@ -89,7 +85,7 @@ impl Deliveries {
             }
             lacking = team.all_reduce(lacking, |a, b| &a | &b)?;
         }
-        Ok(Some(Self { to_all, to_new, lacking }))
+        Ok(Self { to_all, to_new, lacking })
     }
 
     fn destinations_for(&self, batch: usize) -> &Destinations {

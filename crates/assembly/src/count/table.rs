@@ -1,7 +1,7 @@
 //! One node's part of the k-mer table, and the order of the steps by which the team fills it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use thresh_dna::with_width;
@@ -33,7 +33,7 @@ pub(crate) struct Table {
     pub(super) subject: (u64, usize),
     pub(super) plan: Option<Arc<Plan>>,
     /// They are of that plan, and are dropped with it.
-    notes: Option<Arc<Notes>>,
+    notes: Arc<OnceLock<Notes>>,
     /// Each inbox, with those of its shards that have not been counted yet.
     pub(super) inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
     pub(super) sealed: BTreeMap<u32, Sealed>,
@@ -163,19 +163,24 @@ impl Table {
         self.take_on(input, &plan, &placement)?;
         saved.iter_mut().try_for_each(|it| saved::save(it, &plan, &self.sealed))?;
 
-        let notes = self.notes.get_or_insert_with(|| Arc::new(Notes::new(context, &placement))).clone();
-        let inboxes: Vec<_> = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
-        let binned = || inboxes.iter().map(|inbox| inbox.bins.bytes()).sum::<u64>();
-        let (binned_before, sent_before) = (binned(), team.gauges().sent());
+        let (inboxes, notes) =
+            (Vec::from_iter(self.inboxes.iter().map(|(_, inbox)| inbox.clone())), self.notes.clone());
         let sealing = Sealing::<W>::new(context, &plan, sealer, self);
-        let send_held = |post: &Post, held| sealing.seal_while_sending(post, held);
-        let deliveries = Deliveries::agree(input, &plan, &inventories, &placement, &inboxes, &notes)?;
-        let scattered = deliveries.map_or(Ok(()), |deliveries| {
-            scatter::scatter::<W>(input, &plan, &deliveries, &notes, inboxes.clone(), in_waves, send_held)
-        });
-        let sent = team.gauges().sent();
-        context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
-        scattered?;
+        let scatter = |context: &Context| {
+            let (input, notes) = (&Input { context, ..*input }, notes.get_or_init(|| Notes::new(context, &placement)));
+            let binned = || inboxes.iter().map(|inbox| inbox.bins.bytes()).sum::<u64>();
+            let (binned_before, sent_before) = (binned(), team.gauges().sent());
+            let send_held = |post: &Post, held| sealing.seal_while_sending(post, held);
+            let deliveries = Deliveries::agree(input, &plan, &inventories, &placement, &inboxes, notes)?;
+            let scattered =
+                scatter::scatter::<W>(input, &plan, &deliveries, notes, inboxes.clone(), in_waves, send_held);
+            let sent = team.gauges().sent();
+            context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
+            scattered
+        };
+        if placement.iter().any(|(_, source)| matches!(source, ShardSource::Incomplete(_))) {
+            input.regrouped.with(context, scatter)?;
+        }
 
         let timings = sealing.seal_the_rest()?;
         self.inboxes.clear();

@@ -15,6 +15,7 @@ use super::list::KmerList;
 use super::table::Table;
 use crate::context::Context;
 use crate::piles::KeptMarks;
+use crate::regroup::Regrouped;
 use crate::stage::digest;
 
 /// The k-mers that are looked up in one partition must fit in memory too, however few the reads are. So the table is
@@ -26,6 +27,8 @@ const OCCURRENCES_PER_LOOKUP: u64 = 10;
 pub struct Tables {
     /// The short words that are counted before the first round, to find the thin stretches.
     pub(crate) marks: RefCell<KeptMarks>,
+    /// The reads that are counted, if they have been regrouped.
+    pub(crate) regrouped: Regrouped,
     /// The table of the first round, in a job that serves lookups. It is kept until the job ends.
     served: RefCell<Table>,
     /// That round. If the pairs prove unusable, the assembly begins again with another.
@@ -82,14 +85,19 @@ impl Tables {
     /// Frees the table of the last round, once a checkpoint has made it unnecessary.
     pub(crate) fn free(&self) -> Result<()> {
         self.current.take();
+        self.regrouped.clear();
         Ok(())
+    }
+
+    fn reads_alone<'a>(&'a self, context: &'a Context) -> Input<'a> {
+        Input { context, regrouped: &self.regrouped, carried: None, least_kmers: 0, is_served: false }
     }
 
     /// Counts whatever the team lacks of the served table. The whole team must call this.
     pub(crate) fn serve(&self, context: &Context, spec: RoundSpec) -> Result<ServedShards> {
         self.served_round.set(Some(spec));
         let mut table = self.served.borrow_mut();
-        let counted = table.count(&Input { context, carried: None, least_kmers: 0, is_served: true }, spec, None)?;
+        let counted = table.count(&Input { is_served: true, ..self.reads_alone(context) }, spec, None)?;
         let plan = table.plan.clone().expect("counting is over");
         Ok(ServedShards {
             digest: digest(&(table.subject, &plan)),
@@ -101,21 +109,17 @@ impl Tables {
 
     /// See [`crate::count_for_saving`].
     pub(crate) fn count_for_saving(&self, context: &Context, k: usize) -> Result<(Spectrum, Vec<Arc<KmerList>>)> {
-        let input = Input { context, carried: None, least_kmers: 0, is_served: false };
-        let (tally, lists) = self.current.borrow_mut().count_into_lists(&input, k)?;
+        let (tally, lists) = self.current.borrow_mut().count_into_lists(&self.reads_alone(context), k)?;
+        self.regrouped.clear();
         Ok((tally.spectrum, lists))
     }
 
     /// Counts whatever the team lacks of a table in which about `kmers` k-mers will be looked up.
     pub(crate) fn count_for_comparison(&self, context: &Context, k: usize, kmers: u64) -> Result<CountedReads> {
         let mut table = self.current.borrow_mut();
-        let input = Input {
-            context,
-            carried: None,
-            least_kmers: kmers.saturating_mul(OCCURRENCES_PER_LOOKUP),
-            is_served: false,
-        };
+        let input = Input { least_kmers: kmers.saturating_mul(OCCURRENCES_PER_LOOKUP), ..self.reads_alone(context) };
         let (tally, owners) = table.count_without_graph(&input, k)?;
+        self.regrouped.clear();
         let plan = table.plan.clone().expect("counting is over");
         Ok(CountedReads { plan, spectrum: tally.spectrum, owners, shards: table.residents() })
     }

@@ -6,7 +6,8 @@ use thresh_dna::{Instructions, Stretches, prefetch, reverse_complement_word};
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, LONGEST_ARM, MARK_LENGTH, MARK_REACH, fingerprint};
 use thresh_shuffle::counts_to_starts;
 
-use super::least::{ROWS, find_least};
+use super::least::find_least;
+use crate::lanes::ROWS;
 
 /// One occurrence of a mark in a bucket.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -112,6 +112,7 @@ impl EpochContext {
             },
             tuning: Tuning {
                 group_shards: spec.group_shards,
+                regroups: spec.regroups,
                 balance_from_batches: spec.work_stealing_from,
                 follows_another_team: self.member.follows_another_team,
                 is_under_churn: self.member.is_under_churn,

@@ -28,7 +28,16 @@ impl<'a> SavedReads<'a> {
     pub fn for_stages(&self) -> thresh_assembly::Reads<'_> {
         let Reads { manifest, ref summary, batches, ref lanes, ref to_scan, .. } = *self.reads;
         let share = to_scan.iter().map(|batch| batch.number).collect();
-        thresh_assembly::Reads { digest: manifest, summary, batches, lanes, lengths: &[], share, store: self }
+        thresh_assembly::Reads {
+            digest: manifest,
+            summary,
+            batches,
+            lanes,
+            lengths: &[],
+            share,
+            are_regrouped: false,
+            store: self,
+        }
     }
 }
 

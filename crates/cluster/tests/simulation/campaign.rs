@@ -52,6 +52,8 @@ pub enum Run {
     MatePairs,
     /// Like `Random`, but the shards are sent in groups, as those of the largest jobs are.
     GroupedShards,
+    /// Like `Random`, often with piles, but the reads are regrouped, and the faults aim at the phases that use those.
+    Regrouped,
     /// Like `Paired`, but crews of several nodes finish what one would, and the faults aim at that.
     Crews,
     /// Like `Random`, but the job evaluates assemblies.
@@ -175,8 +177,16 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     if let Run::GroupedShards = how {
         workload.spec.group_shards = Some(4);
     }
+    if let Run::Regrouped = how {
+        (workload.spec.regroups, workload.spec.group_shards) = (true, entropy::pick(&[None, None, Some(4)]));
+        if entropy::one_in(2) {
+            crate::lanes::pair_up_for_piles(&mut workload);
+        }
+        schedule::aim_at(&schedule::PHASES_WITH_REGROUPED_READS, &mut schedule);
+    }
     if let Run::Random
     | Run::GroupedShards
+    | Run::Regrouped
     | Run::Crews
     | Run::Paired
     | Run::AimedAtPairs

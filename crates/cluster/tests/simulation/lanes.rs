@@ -19,11 +19,31 @@ type Pair = [Vec<u8>; 2];
 
 /// Gives the workload one to three lanes, of which at least the first holds pairs.
 pub fn pair_up(workload: &mut Workload) {
-    let pairs = draw_pairs();
+    give_pairs(workload, draw_pairs(), 1);
+}
+
+/// Does the same with the default options and a polyploid that is read deeply, for which the job gathers piles.
+pub fn pair_up_for_piles(workload: &mut Workload) {
+    let ancestor = bases(1200);
+    let subgenome = |_| Vec::from_iter(ancestor.iter().map(|&it| if one_in(30) { pick(b"ACGT") } else { it }));
+    let genome = [0; 3].map(subgenome).concat();
+    let pair = |_| {
+        let length = fastrand::usize(220..280);
+        let insert = &genome[fastrand::usize(..=genome.len() - length)..][..length];
+        let mut pair = [insert[..100].to_vec(), reverse_complement(insert)[..100].to_vec()];
+        pair.iter_mut().flatten().filter(|_| one_in(400)).for_each(|letter| *letter = pick(b"ACGTN"));
+        pair
+    };
+    (workload.spec.options, workload.spec.serve) = (thresh_rules::Options::DEFAULT, false);
+    give_pairs(workload, (0..genome.len() / 4).map(pair).collect(), 5);
+}
+
+/// The batches are `scale` times as large as usual.
+fn give_pairs(workload: &mut Workload, pairs: Vec<Pair>, scale: u64) {
     let (mut inputs, mut batches) = (Vec::new(), Vec::new());
     for (number, share) in pairs.chunks(pairs.len().div_ceil(fastrand::usize(1..=3))).enumerate() {
         let are_paired = number == 0 || !one_in(3);
-        inputs.push(draw_lane(number, share, are_paired, &workload.spec));
+        inputs.push(draw_scaled_lane(number, share, are_paired, &workload.spec, scale));
         batches.push(if are_paired {
             Batch::from_pairs(share.to_vec(), true)
         } else {

@@ -236,6 +236,7 @@ pub fn prolong_standby(faults: &mut [Fault]) {
 
 /// The phases in which a crew may finish a remainder of work.
 pub const PHASES_WITH_CREWS: [Phase; 3] = [Phase::JOIN, Phase::CLEAN, Phase::SPELL];
+pub const PHASES_WITH_REGROUPED_READS: [Phase; 3] = [Phase::named("pile"), Phase::SCATTER, Phase::COUNT];
 
 /// Moves half of the faults that wait for a phase after ingest to one of these.
 pub fn aim_at(phases: &[Phase], faults: &mut [Fault]) {

@@ -167,6 +167,7 @@ impl Workload {
             serve: !is_one_stream && one_in(3),
             parts: one_in(5),
             routing: pick(&[Routing::Direct, Routing::TwoHop]),
+            regroups: false,
             group_shards: None,
             most_gathered_bytes: None,
             work_stealing_from: 0,

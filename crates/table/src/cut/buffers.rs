@@ -1,10 +1,11 @@
 //! Collects the records of one batch by group of shards, and packs the groups of each destination into a [`message`].
 
 use super::routes::Routes;
+use crate::differences::code_neighbours;
 use crate::layout::wire_bytes;
 use crate::message;
 use crate::plan::Plan;
-use crate::record::Record;
+use crate::record::{Record, RecordSlice, SLACK};
 use crate::weight::Weight;
 
 /// A buffer starts with this many times the room that it is expected to need.
@@ -15,20 +16,32 @@ pub(super) struct Buffers<const W: usize> {
     k: usize,
     /// Whether each record follows the position of its shard in its group.
     has_positions: bool,
+    /// Whether the records are sent as differences from their neighbours.
+    is_coded: bool,
     /// The records of each group.
     groups: Vec<Vec<u8>>,
     batch_bytes_max: usize,
+    code: Vec<u8>,
     message: Vec<u8>,
 }
 
 impl<const W: usize> Buffers<W> {
     pub fn new(plan: &Plan) -> Self {
-        let (groups, batch_bytes_max, message) = Default::default();
-        Self { k: plan.k(), has_positions: plan.layout.group_shards > 1, groups, batch_bytes_max, message }
+        let (is_coded, groups, batch_bytes_max, code, message) = Default::default();
+        Self {
+            k: plan.k(),
+            has_positions: plan.layout.group_shards > 1,
+            is_coded,
+            groups,
+            batch_bytes_max,
+            code,
+            message,
+        }
     }
 
     /// Gets ready for a batch of so many k-mers.
-    pub fn begin(&mut self, plan: &Plan, routes: &Routes, kmers: impl FnOnce() -> usize) {
+    pub fn begin(&mut self, plan: &Plan, routes: &Routes, is_coded: bool, kmers: impl FnOnce() -> usize) {
+        self.is_coded = is_coded;
         self.batch_bytes_max = self.batch_bytes_max.max(self.groups.iter().map(Vec::len).sum());
         self.clear();
         self.groups.resize(routes.group_weights.len().max(self.groups.len()), Vec::new());
@@ -56,8 +69,16 @@ impl<const W: usize> Buffers<W> {
     /// The message for a destination.
     pub fn message(&mut self, routes: &Routes, destination: usize) -> &[u8] {
         self.message.clear();
-        for (group, records) in self.groups[routes.groups_of_destination[destination].clone()].iter().enumerate() {
-            message::append(&mut self.message, group, records);
+        for (group, records) in self.groups[routes.groups_of_destination[destination].clone()].iter_mut().enumerate() {
+            if self.is_coded && !records.is_empty() {
+                self.code.clear();
+                records.extend_from_slice(&[0; SLACK]);
+                code_neighbours::<W>(RecordSlice { padded: records, k: self.k }, self.has_positions, &mut self.code);
+                records.truncate(records.len() - SLACK);
+                message::append(&mut self.message, (group, true), &self.code);
+            } else {
+                message::append(&mut self.message, (group, false), records);
+            }
         }
         &self.message
     }

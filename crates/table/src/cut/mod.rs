@@ -23,6 +23,8 @@ use thresh_dna::Instructions;
 pub enum Origin {
     /// Reads, each of which counts once.
     Reads,
+    /// The same, in an order in which those that overlap are neighbours. Their records are sent as differences from each other.
+    Regrouped,
     /// Reads, each of which counts this many times. The number is at least 1, and no k-mer's total may reach 2^44.
     Repeated(u64),
     /// Contigs of the previous round, whose k-mers are flagged and not counted.
@@ -33,7 +35,7 @@ impl Origin {
     /// How many times each sequence counts.
     fn times(self) -> u64 {
         match self {
-            Self::Reads => 1,
+            Self::Reads | Self::Regrouped => 1,
             Self::Repeated(0) => panic!("reads are repeated at least once"),
             Self::Repeated(times) => times,
             Self::Carried => Weight::CARRIED.count(),
@@ -62,7 +64,7 @@ impl Cutter {
         mut emit: impl FnMut(u32, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         self.notes.clear();
-        self.sorter.sort(stretches, origin.times(), routes, &mut self.notes);
+        self.sorter.sort(stretches, origin, routes, &mut self.notes);
         let mut destinations = 0..routes.groups_of_destination.len();
         destinations.try_for_each(|destination| emit(destination as u32, self.sorter.message(routes, destination)))
     }
@@ -76,7 +78,7 @@ impl Cutter {
 /// Hides the width of a k-mer from the callers of a [`Cutter`].
 trait Sort: Send {
     /// Cuts a batch.
-    fn sort(&mut self, stretches: Stretches, times: u64, routes: &Routes, notes: &mut Vec<u8>);
+    fn sort(&mut self, stretches: Stretches, origin: Origin, routes: &Routes, notes: &mut Vec<u8>);
     /// The message that this batch has for a destination.
     fn message(&mut self, routes: &Routes, destination: usize) -> &[u8];
 }
@@ -103,10 +105,10 @@ impl<const W: usize> Sorter<W> {
 }
 
 impl<const W: usize> Sort for Sorter<W> {
-    fn sort(&mut self, stretches: Stretches, times: u64, routes: &Routes, notes: &mut Vec<u8>) {
-        let Self { block, wanted, output } = self;
+    fn sort(&mut self, stretches: Stretches, origin: Origin, routes: &Routes, notes: &mut Vec<u8>) {
+        let (Self { block, wanted, output }, times) = (self, origin.times());
         let kmers = || stretches.spans.iter().map(|span| (span.len() + 1).saturating_sub(output.plan.k())).sum();
-        output.buffers.begin(&output.plan, routes, kmers);
+        output.buffers.begin(&output.plan, routes, origin == Origin::Regrouped, kmers);
         block.scan(stretches, |block| {
             let [cold, hot] = routes.select(block, wanted, notes);
             block.instructions.run(

@@ -41,11 +41,13 @@ pub struct Run {
 }
 
 impl Run {
-    /// Divides the super-k-mer into pieces of at most `kmers_max` k-mers, which together hold each k-mer once.
+    /// Divides the super-k-mer into pieces of at most `kmers_max` k-mers, which together hold each k-mer once. They are measured from a
+    /// foreign end if there is one, since other reads have that end too.
     pub fn chopped(self, kmers_max: usize) -> impl Iterator<Item = Run> {
-        let mut done = 0;
+        let (mut done, is_from_last) = (0, Header(self.tag).foreign() == [false, true]);
         std::iter::from_fn(move || {
-            let (first, kmers) = (self.first + done, kmers_max.min(self.kmers - done));
+            let (first, left) = (self.first + done, self.kmers - done);
+            let kmers = if is_from_last && left > kmers_max { (left - 1) % kmers_max + 1 } else { left.min(kmers_max) };
             let inner_ends = Header::new(0, [done > 0, done + kmers < self.kmers], 0);
             done += kmers;
             (kmers > 0).then_some(Run { first, kmers, tag: self.tag & !inner_ends.0, ..self })

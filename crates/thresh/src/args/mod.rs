@@ -281,6 +281,12 @@ pub struct Cluster {
     /// Send in two hops, as very many nodes on one host do, so that a test can reach that code with a few
     #[arg(long, hide = true)]
     pub relay: bool,
+
+    // It sends about a quarter of a byte less for each base, and costs a step and some CPU time. It is off until that has been
+    // timed on separate hosts. Turn it on where the network is the limit. See journal/regrouping-reads.md.
+    /// Regroup the reads by their place in the genome before they are counted
+    #[arg(long, hide = true)]
+    pub regroup: bool,
 }
 
 #[derive(Args)]

@@ -152,6 +152,7 @@ impl Ingest<'_> {
         let (config, bases) = (self.config, sources.iter().map(|it| it.declared.likely_bases()).sum::<u64>());
         matches!(config.spec.task, Task::Assemble)
             && !config.spec.serve
+            && !config.spec.regroups
             && sources.iter().all(|it| it.declared.pairing.given_as.is_counted())
             && config.memory >= config.workload((bases as f64 * ROOM) as u64).liked()
     }

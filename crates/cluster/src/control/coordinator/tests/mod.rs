@@ -38,6 +38,7 @@ fn config() -> Config {
         serve: false,
         parts: false,
         routing: Routing::Direct,
+        regroups: false,
         group_shards: None,
         most_gathered_bytes: None,
         work_stealing_from: 0,
