@@ -11,3 +11,6 @@
 **Test.** `hosts_with_full_disks_leave_in_time` fails in 7 of 32 seeds without the fix.
 
 **Cost.** None.
+
+**Later.** After a change of timing, seed 21 took 32 s for a limit of 25. The node had been dropped for its full disk, took that for a sign of a full link, and so offered its
+batches for 30 s to a node whose disk was full too. A round of offers that is answered within a second now cuts that wait to 10 s.

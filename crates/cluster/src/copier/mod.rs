@@ -47,6 +47,8 @@ const ROUND: Duration = Duration::from_secs(5);
 const MOST_TAKERS: usize = 32;
 /// The others read their copies for at most this long before a node leaves.
 const TIME_TO_VERIFY: Duration = Duration::from_secs(5);
+/// A round that takes less than a [`REST`] shows that the link is not full. If it brings nothing, a node that is leaving tries for at most this long.
+const PATIENCE_ON_IDLE_LINK: Duration = Duration::from_secs(10);
 /// A node that is leaving has so many times as much on its way.
 const HASTE: usize = 4;
 
@@ -160,6 +162,7 @@ impl Copier {
         loop {
             has_read = has_read || reading.as_mut().now_or_never().is_some();
             let more_time = delay.min(deadline - (Instant::now() + LEAST_LINK_TIMEOUT / 2));
+            let began = Instant::now();
             let round = self.copy(std::mem::replace(&mut goal, Goal::HandedOver), more_time, patience).await;
             // A node that takes batches may not have been there for the first question.
             if has_read && !doubted.is_empty() && matches!(round, Round::Advanced | Round::Done) {
@@ -174,6 +177,8 @@ impl Copier {
             let has_read_on = !has_read && (before.is_none() || before != activity && round == Round::Done);
             if round == Round::Advanced || has_read_on {
                 deadline = deadline.max(Instant::now() + patience);
+            } else if round == Round::Stalled && has_read && began.elapsed() < REST {
+                deadline = deadline.min(Instant::now() + PATIENCE_ON_IDLE_LINK);
             }
             let has_time = Instant::now() + REST + LEAST_LINK_TIMEOUT / 2 < deadline;
             match round {
