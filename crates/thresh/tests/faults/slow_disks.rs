@@ -84,16 +84,33 @@ fn spilling(setup: Setup) -> Job {
 /// The workers spill most super-k-mers before a link's thread has to. But the pieces of a graph with all errors are spilled as they arrive.
 #[test]
 fn spills_that_stall_on_all_nodes_cost_no_epoch() {
+    stalled_spills_cost_no_epoch(Phase::LINK, [DiskFault::SpillingHangs; 4]);
+}
+
+#[test]
+fn spills_that_stall_in_the_scatter_cost_no_epoch() {
+    stalled_spills_cost_no_epoch(Phase::SCATTER, [DiskFault::AllSpillingHangs; 4]);
+}
+
+/// The programs of the other nodes get to the barrier, and seem to wait for the first.
+#[test]
+fn a_node_whose_program_stalls_is_not_blamed_while_the_links_of_the_others_do() {
+    let faults =
+        [0, 1, 2, 3].map(|node| if node == 0 { DiskFault::AllSpillingHangs } else { DiskFault::SpillingHangs });
+    stalled_spills_cost_no_epoch(Phase::LINK, faults);
+}
+
+fn stalled_spills_cost_no_epoch(phase: Phase, faults: [DiskFault; 4]) {
     let mut job = spilling(Setup::nodes(4).without_stream());
     job.setup.assembly = Assembly::Contigs;
     job.setup.args.extend(["--unitigs", "-k", "31", "--min-count=1"]);
-    let holds = job.all().map(|node| (node, Spot::new(Phase::LINK, 0))).collect();
+    let holds = job.all().map(|node| (node, Spot::new(phase, 0))).collect();
     job.change(|script| script.holds = holds);
     job.start_all();
     job.all().for_each(|node| _ = job.await_hold(node));
-    job.change(|script| script.disks = job.all().map(|node| (node, DiskFault::SpillingHangs)).collect());
+    job.change(|script| script.disks = job.all().map(|node| (node, faults[node])).collect());
     job.release_all();
-    let has_stalled = |&node: &usize| job.events().contains(&(node, Event::DiskFailed(DiskFault::SpillingHangs)));
+    let has_stalled = |&node: &usize| job.events().contains(&(node, Event::DiskFailed(faults[node])));
     eventually("the spills of most nodes stall", || (job.all().filter(has_stalled).count() >= 3).then_some(()));
     // Longer than a link may be silent.
     std::thread::sleep(Duration::from_secs(6));

@@ -155,10 +155,12 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, count: us
         libc::syscall(libc::SYS_pwrite64, descriptor, bytes, count, offset)
     };
     let link = format!("/proc/self/fd/{descriptor}");
-    // The threads of the program have no names.
-    let is_from_link = || std::env::var_os(VARIABLE).is_some() && std::thread::current().name().is_some();
-    if fs::read_link(&link).is_ok_and(|path| disk::is_spill(&path)) && is_from_link() {
-        disk::hang_while(DiskFault::SpillingHangs);
+    if fs::read_link(&link).is_ok_and(|path| disk::is_spill(&path)) && std::env::var_os(VARIABLE).is_some() {
+        disk::hang_while(DiskFault::AllSpillingHangs);
+        // The threads of the program have no names.
+        if std::thread::current().name().is_some() {
+            disk::hang_while(DiskFault::SpillingHangs);
+        }
     }
     let is_in_out = fs::read_link(&link).is_ok_and(|path| path.parent().and_then(watched).is_some());
     match is_in_out.then(fault).flatten() {

@@ -109,6 +109,8 @@ pub enum DiskFault {
     BadHeader,
     /// The spills of what comes from other nodes hang.
     SpillingHangs,
+    /// So do those of the program's own threads.
+    AllSpillingHangs,
 }
 
 /// What is wrong with a node's output folder.
