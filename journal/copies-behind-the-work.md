@@ -32,3 +32,15 @@ The twelve steps were not tuned. [On one machine](shared-scans.md#what-each-part
 
 A host that is lost while its copies are under way costs the work since the checkpoint before. That is counting only for the lost shards, as for any loss in the steps before.
 Each part is read back and checked once for each copy, from the page cache.
+
+## On real hosts: no deadline, and copies at leisure
+
+The twelve steps were wrong. On 64 hosts the thirteenth took 1.7 to 2.4 s in all three runs, and on 240 it took 4.3 and 4.9, while the copies of one or two hosts arrived. The graph's copies took another 1.2 to 1.5 s, and 2.9 to 3.3.
+The guess had been that small frames wait behind the copies. They do not: the passes before and after were as quick as without.
+
+- **A supplement is waited for only before publishing.** Nothing large depends on its arrival.
+- **A part leaves only while its sender waits at a barrier, and is acknowledged only while its receiver does,** or after 100 ms each. So the host that all are waiting for does next to none of that work. Each receiver has its own window.
+- **The graph is indexed while its copies travel,** in a phase of its own. The team then waits for the second copy, which takes half of the bytes, and deletes the earlier checkpoints. It waits for the third before it recruits.
+  Not waiting at all would break the promise above, that a loss as the reads are placed does not cost the cleaning.
+
+A host that is lost in the first second or two after cleaning still costs that again, as it did while the team waited. Two hosts that are lost before the third copy has arrived may now take the graph with them, and the piles are gone by then.

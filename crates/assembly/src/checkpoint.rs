@@ -50,8 +50,9 @@ pub trait Checkpoints: Sync {
     /// Gives the checkpoint under a key, if the team holds all of it. This takes no step.
     fn find(&self, key: u64, role: Role) -> Result<Option<Checkpoint>>;
 
-    /// Saves a checkpoint. At most a few steps later it survives the loss of any one node, and those that its role makes
-    /// needless are deleted. This node contributes some `parts`, whose bytes `part` gives. All nodes give the same summary.
+    /// Saves a checkpoint. It survives the loss of any one node once its copies have arrived, which they do behind the next
+    /// steps. Those of a replacement that makes others needless have a [high urgency](thresh_exchange::Urgency::High).
+    /// This node contributes some `parts`, whose bytes `part` gives. All nodes give the same summary.
     fn save(
         &self,
         key: u64,

@@ -63,7 +63,7 @@ mod unpaired;
 use std::sync::Arc;
 
 use thresh_dna::Spectrum;
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Urgency};
 use thresh_graph::Sequences;
 use thresh_rules::pairs::Unusable;
 use thresh_rules::warning::Code;
@@ -135,6 +135,7 @@ fn run_stages(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &P
     }
     context.progress.set_course(course(context, &series.without_pairs, false));
     let finish = |mut assembly: Assembly, key| {
+        context.team.catch_up_with(Urgency::High)?;
         context.team.pool().trim_spills();
         assembly.statistics.warnings.extend(warnings);
         if !context.options.unitigs {
@@ -210,7 +211,7 @@ fn build_graph<'a>(
     };
     graph
         .then("check the guess", series::key_options(context.options), check)
-        .checkpoint(contigs::save, contigs::load)
+        .checkpoint_behind(contigs::save, contigs::load)
         .then("free the table", (), |assembly| tables.free().map(|()| assembly))
 }
 

@@ -9,7 +9,7 @@
 //! checkpoints are not needed any more.
 
 use serde::Serialize;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Result, Team, Urgency};
 
 use crate::checkpoint::{Checkpoint, Role, Slot};
 use crate::context::Context;
@@ -74,6 +74,18 @@ impl<'a, T: 'a> Stage<'a, T> {
     /// Saves the output of this stage with `save`. If the team holds it already, it is read back with `load` instead,
     /// and neither this stage nor any before it runs. If `load` finds it damaged, it gives `None`, and they run after all.
     pub fn checkpoint<U>(
+        self,
+        save: impl FnOnce(T, Slot) -> Result<U> + 'a,
+        load: impl FnOnce(&Team, Checkpoint) -> Result<Option<U>> + 'a,
+    ) -> Stage<'a, U> {
+        let team = self.context.team;
+        let save =
+            |output, slot: Slot| save(output, slot).and_then(|it| team.catch_up_with(Urgency::High).map(|()| it));
+        self.checkpoint_behind(save, load)
+    }
+
+    /// The same, but the next stage begins while the copies travel. It must soon catch up with those of high urgency.
+    pub fn checkpoint_behind<U>(
         self,
         save: impl FnOnce(T, Slot) -> Result<U> + 'a,
         load: impl FnOnce(&Team, Checkpoint) -> Result<Option<U>> + 'a,

@@ -10,10 +10,13 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::{Interrupted, Interrupter};
+use crate::presence::PresenceMeter;
+use crate::{Interrupted, Interrupter, Presence};
 
 /// A grant has at most so many tasks for each thread of its receiver, which may turn slow and cannot pass them on.
 const MOST_TASKS_PER_THREAD: usize = 8;
+/// A node whose threads are slower than this beside a partner's is granted nothing.
+const LEAST_PACE_TO_TAKE: f64 = 1.0 / 3.0;
 
 /// A task of a shared pass.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +78,7 @@ pub struct Plea {
     /// The tasks that the node has yet to begin, and its threads.
     pub(crate) left: usize,
     pub(crate) threads: usize,
+    pub(crate) presence: Presence,
     /// Its room for inputs.
     pub(crate) bytes: usize,
     /// The only tasks that it can do, ascending.
@@ -86,6 +90,7 @@ pub struct Backlog {
     /// The number of the pass among those of the team.
     pub pass: u64,
     threads: usize,
+    pub(crate) presence: Arc<PresenceMeter>,
     began: Instant,
     state: watch::Sender<State>,
 }
@@ -130,9 +135,15 @@ impl Backlog {
         Self {
             pass,
             threads,
+            presence: Arc::default(),
             began: Instant::now(),
             state: watch::Sender::new(State { tasks: numbers.into_iter().zip(bytes).collect(), taken: 0, pack }),
         }
+    }
+
+    /// The same for a node whose presence is measured.
+    pub(crate) fn of(self, presence: &Arc<PresenceMeter>) -> Self {
+        Self { presence: presence.clone(), ..self }
     }
 
     /// Takes out the tasks that a partner is to do. A request of another pass gets none.
@@ -160,11 +171,17 @@ impl Backlog {
 
     /// How many of the tasks that are `left` should go to a partner. That is two thirds of what would leave all threads of the two with as
     /// many, since other partners ask too. Sending inputs costs this node time, so it does that only if it is well behind.
+    ///
+    /// A node in a slow spell keeps next to nothing and is given nothing, since it needs its processors for what only it can receive.
     fn surplus(&self, left: usize, has_inputs: bool, plea: &Plea) -> usize {
+        let presence = self.presence.read();
+        let own_speed = self.threads as f64 * presence.pace_beside(plea.presence).powi(2);
+        let their_pace = plea.presence.pace_beside(presence);
+        let their_speed = if their_pace < LEAST_PACE_TO_TAKE { 0.0 } else { plea.threads as f64 * their_pace };
         let theirs = if has_inputs { plea.left * 5 / 4 + plea.threads / 2 } else { plea.left };
-        let lead = (left * plea.threads).saturating_sub(theirs * self.threads);
-        let (twice, divisor) = (2 * lead, 3 * (self.threads + plea.threads));
-        if plea.left == 0 { twice.div_ceil(divisor) } else { twice / divisor }.min(MOST_TASKS_PER_THREAD * plea.threads)
+        let lead = left as f64 * their_speed - theirs as f64 * own_speed;
+        let tasks = 2.0 * lead / (3.0 * (own_speed + their_speed));
+        (if plea.left == 0 { tasks.ceil() } else { tasks } as usize).min(MOST_TASKS_PER_THREAD * plea.threads)
     }
 
     /// Takes out the next task for this node itself.
@@ -194,7 +211,7 @@ mod tests {
     use super::*;
 
     fn plea(left: usize, threads: usize) -> Plea {
-        Plea { pass: 0, left, threads, bytes: 10, batches: None }
+        Plea { pass: 0, left, threads, presence: Presence(100), bytes: 10, batches: None }
     }
 
     #[test]
@@ -216,6 +233,15 @@ mod tests {
         tokio::time::advance(6 * second).await;
         let three = grant();
         assert_eq!([5, 7].map(|waited| Task::is_sooner_done(&three, waited * second)), [false, true]);
+    }
+
+    #[test]
+    fn a_node_in_a_slow_spell_gives_tasks_to_one_that_has_more_and_takes_none() {
+        let backlog = Backlog::new(0, 1, Vec::from_iter(0..12), None);
+        assert!(backlog.answer(&Plea { presence: Presence(40), ..plea(0, 1) }).numbers.is_empty());
+        assert!(backlog.answer(&plea(20, 1)).numbers.is_empty());
+        backlog.presence.0.lock()[0] = [1.0, 0.6];
+        assert_eq!(backlog.answer(&plea(20, 1)).numbers.len(), 7);
     }
 
     #[test]

@@ -33,7 +33,7 @@
 //! the next hop on the `grid`. Each `link` writes those frames with its `writer`, and checks the `sequence` of the
 //! frames that it reads. If its connection fails, `renewal` makes another, and the frames that were `kept` go again.
 //! `termination` decides when a full exchange is over, or in a large team `remainders`, and `light` routes a light one. `shares`
-//! says which node owns a hash, `transit` measures how long frames take, and `steps` times the barriers.
+//! says which node owns a hash, `presence` tells a host's slow spells, `transit` measures how long frames take, and `steps` times the barriers.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -41,11 +41,13 @@ mod backlog;
 mod frame;
 mod gauges;
 mod grid;
+mod helpers;
 mod in_memory;
 mod kept;
 mod light;
 mod link;
 mod outgoing;
+mod presence;
 mod remainders;
 mod renewal;
 mod scan;
@@ -65,14 +67,15 @@ mod writer;
 pub use backlog::{Backlog, Grant, Inputs, Plea, Task};
 pub use gauges::Gauges;
 pub use grid::{Grid, Routing};
+pub use presence::Presence;
 pub use renewal::{Dialler, KernelView, Request, Wire};
-pub use scheduler::{Scheduler, Threads};
+pub use scheduler::{Scheduler, ThreadTimes, Threads};
 pub use setup::Setup;
 pub use shares::{Capacity, Shares};
 pub use sink::{Message, Sink};
 pub use steps::Step;
 pub use sums::Sums;
-pub use team::{Answer, Broker, Crew, Interrupter, Later, Post, SharedTasks, TaskKind, Team, Volume};
+pub use team::{Answer, Broker, Crew, Interrupter, Later, Leisure, Post, SharedTasks, TaskKind, Team, Urgency, Volume};
 pub use transit::Inflow;
 
 use tokio::io::{AsyncRead, AsyncWrite};

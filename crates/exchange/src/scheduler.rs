@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 use std::pin::{Pin, pin};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
+
+use crate::helpers::Helpers;
 
 /// Decides how blocking programs are run. A simulator supplies one that runs one thing at a time, in a seeded order.
 pub trait Scheduler: Send + Sync {
@@ -29,7 +30,7 @@ pub trait Scheduler: Send + Sync {
     }
 
     /// Like [`Scheduler::run_together`], but the other threads may be kept for the caller's next call. That saves starting them,
-    /// but each keeps some memory that it has freed.
+    /// but each keeps some memory that it has freed. Those that have not begun when one returns may be left out.
     fn run_on_kept_threads(&self, threads: usize, work: &(dyn Fn() + Sync)) {
         self.run_together(threads, work);
     }
@@ -47,6 +48,20 @@ pub trait Scheduler: Send + Sync {
     fn processor_time(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// Those of the calling thread, since it last called this.
+    fn take_thread_times(&self) -> ThreadTimes {
+        ThreadTimes::default()
+    }
+}
+
+/// How a thread has spent its time.
+#[derive(Clone, Copy, Default)]
+pub struct ThreadTimes {
+    /// All but the time for which it has been [parked](Scheduler::park_until).
+    pub awake: Duration,
+    /// The part of that in which it has had a processor.
+    pub computing: Duration,
 }
 
 impl dyn Scheduler {
@@ -89,7 +104,9 @@ pub struct Threads;
 
 thread_local! {
     /// The threads that are kept for this one. Nothing else uses them, so work that blocks can keep no other from starting.
-    static KEPT: Cell<Option<ThreadPool>> = const { Cell::new(None) };
+    static KEPT: Cell<Option<Helpers>> = const { Cell::new(None) };
+    /// When this thread's times were last taken, which moves on while it is parked, and its processor time by then.
+    static TAKEN: Cell<(Instant, Duration)> = Cell::new((Instant::now(), Duration::ZERO));
 }
 
 impl Scheduler for Threads {
@@ -107,16 +124,8 @@ impl Scheduler for Threads {
 
     fn run_on_kept_threads(&self, threads: usize, work: &(dyn Fn() + Sync)) {
         let others @ 1.. = threads.saturating_sub(1) else { return work() };
-        let start = || ThreadPoolBuilder::new().num_threads(others).build().expect("threads can be started");
-        let kept = KEPT.take().filter(|kept| kept.current_num_threads() >= others).unwrap_or_else(start);
-        kept.in_place_scope(|scope| {
-            scope.spawn_broadcast(|_, thread| {
-                if thread.index() < others {
-                    work();
-                }
-            });
-            work();
-        });
+        let mut kept = KEPT.take().unwrap_or_default();
+        kept.run(others, work);
         KEPT.set(Some(kept));
     }
 
@@ -125,11 +134,19 @@ impl Scheduler for Threads {
     }
 
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
+        let ((since, computed), parked) = (TAKEN.get(), Instant::now());
         pollster::block_on(future);
+        TAKEN.set((since + parked.elapsed(), computed));
     }
 
     fn processor_time(&self) -> Duration {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+    }
+
+    fn take_thread_times(&self) -> ThreadTimes {
+        let now = (Instant::now(), clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default());
+        let (since, computed) = TAKEN.replace(now);
+        ThreadTimes { awake: now.0 - since, computing: now.1.saturating_sub(computed) }
     }
 }
 

@@ -88,11 +88,25 @@ impl<'a> Input<'a> {
 impl<'a> Joiner<'a> {
     /// Measures the inserts, or says why the pairs cannot be used.
     pub fn new(team: &Team, input: Input<'a>) -> Result<Result<Self, Unusable>> {
+        Self::after_index(team, input, || Ok(()))
+    }
+
+    /// The same, with a call before any read is touched. If the index is sure to be needed, it has been built by then.
+    pub fn after_index(
+        team: &Team,
+        input: Input<'a>,
+        on_indexed: impl FnOnce() -> Result<()>,
+    ) -> Result<Result<Self, Unusable>> {
         let (index, placed, circles) = (input.index(), OnceCell::new(), Cell::new(None));
         let (sample, lanes) = match input.waypoints.inserts() {
-            Some(saved) => saved,
+            Some(saved) => on_indexed().map(|()| saved)?,
             None => {
                 let loops = input.graph.loops(team)?;
+                if !input.store.follows_another_team() {
+                    team.deal_anew()?;
+                    with_width!(input.rules.k, W => index.get::<W>(team).map(drop))?;
+                }
+                on_indexed()?;
                 let placed = input.place(team, &index, &placed)?;
                 circles.set(Some(loops.circles(team)?));
                 let measured = measure_inserts(team, input.graph, placed, input.batches)?;

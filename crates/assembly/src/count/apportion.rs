@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use thresh_exchange::Capacity;
+use thresh_exchange::{Capacity, Presence};
 
 /// The slots for hashes of a node with an even share.
 pub(super) const EVEN_SLOTS: f64 = 32.0;
@@ -14,6 +14,10 @@ const SLACK: f64 = 9.0 / 8.0;
 const FAST: RangeInclusive<f64> = 1.5..=4.0;
 /// At most this fraction of the team's speed is left unused on [suspicion](cautious).
 const MOST_UNUSED: f64 = 1.0 / 9.0;
+/// Fast threads get more only if that adds this fraction to the team's speed. A host is mostly fast because its neighbours are idle just then.
+const LEAST_GAIN: f64 = 0.1;
+/// At most this fraction of the team's speed is left unused for the slow spells of some hosts.
+const MOST_UNUSED_IN_SPELLS: f64 = 1.0 / 6.0;
 
 /// The speed of each node's threads beside that of the median one, if most `speeds` of whole nodes are known. A node is slow if it takes
 /// over `tolerance` times as long. Those that are neither slow nor [`FAST`] count as usual.
@@ -22,7 +26,15 @@ pub(super) fn paces(capacities: &[Capacity], speeds: &[Option<f64>], tolerance: 
     let known = Vec::from_iter(of_threads().flatten());
     let usual = (2 * known.len() > speeds.len()).then(|| median(known))?;
     let is_telling = |pace: &f64| pace * tolerance < 1.0 || pace >= FAST.start();
-    Some(of_threads().map(|it| it.map(|it| it / usual).filter(is_telling).unwrap_or(1.0).min(*FAST.end())).collect())
+    let pace = |speed: Option<f64>| speed.map(|it| it / usual).filter(is_telling).unwrap_or(1.0).min(*FAST.end());
+    let paces = Vec::from_iter(of_threads().map(pace));
+    let capped = Vec::from_iter(paces.iter().map(|it| it.min(1.0)));
+    Some(if speed(capacities, &paces) >= (1.0 + LEAST_GAIN) * speed(capacities, &capped) { paces } else { capped })
+}
+
+/// That of the whole team, in usual threads.
+fn speed(capacities: &[Capacity], paces: &[f64]) -> f64 {
+    capacities.iter().zip(paces).map(|(node, pace)| node.threads as f64 * pace).sum()
 }
 
 /// The paces to deal by, given the `latest` and the `earlier` ones.
@@ -31,15 +43,38 @@ pub(super) fn paces(capacities: &[Capacity], speeds: &[Option<f64>], tolerance: 
 /// node should get the square of its pace. But one that has been slow only lately may have recovered by now. So what goes beyond the
 /// better of the two paces is granted only as far as it costs the others little.
 pub(super) fn cautious(capacities: &[Capacity], latest: &[f64], earlier: &[f64]) -> Vec<f64> {
-    let bounds = latest
-        .iter()
-        .zip(earlier)
-        .map(|(&latest, &earlier)| [latest.max(earlier.min(1.0)), latest.min(latest * latest)]);
-    let sum = |of: fn([f64; 2]) -> f64| {
-        bounds.clone().zip(capacities).map(|(it, node)| node.threads as f64 * of(it)).sum::<f64>()
-    };
-    let granted = (MOST_UNUSED * sum(|[most, _]| most) / sum(|[most, least]| most - least)).min(1.0);
-    bounds.map(|[most, least]| most - granted * (most - least)).collect()
+    let most = Vec::from_iter(latest.iter().zip(earlier).map(|(latest, earlier)| latest.max(earlier.min(1.0))));
+    lowered(capacities, &most, &Vec::from_iter(latest.iter().map(|it| it.min(it * it))), MOST_UNUSED)
+}
+
+/// The paces to deal by for the next moments, given the `lasting` ones and each node's presence.
+pub(super) fn in_spells(capacities: &[Capacity], lasting: &[f64], presences: &[Presence]) -> Vec<f64> {
+    let usual = usual(presences);
+    let pace = |(&lasting, presence): (&f64, &Presence)| lasting.min(lasting.max(1.0) * presence.pace_beside(usual));
+    let least = lasting.iter().zip(presences).map(pace);
+    lowered(capacities, lasting, &Vec::from_iter(least), MOST_UNUSED_IN_SPELLS)
+}
+
+/// Lowers the paces of the nodes that are usually present for less time than most, by more than the `tolerance`.
+pub(super) fn within_presence(paces: Vec<f64>, presences: &[Presence], tolerance: f64) -> Vec<f64> {
+    let usual = f64::from(usual(presences).0);
+    let parts = presences.iter().map(|it| f64::from(it.0.max(1)) / usual);
+    paces
+        .into_iter()
+        .zip(parts)
+        .map(|(pace, part)| if part * tolerance < 1.0 { pace.min(part) } else { pace })
+        .collect()
+}
+
+fn usual(presences: &[Presence]) -> Presence {
+    Presence(median(presences.iter().map(|it| it.0.into()).collect()) as u8)
+}
+
+/// Lowers all paces from the `most` towards the `least`, until that costs the team some `fraction` of its speed.
+fn lowered(capacities: &[Capacity], most: &[f64], least: &[f64], fraction: f64) -> Vec<f64> {
+    let [high, low] = [most, least].map(|paces| speed(capacities, paces));
+    let granted = (fraction * high / (high - low).abs()).min(1.0);
+    most.iter().zip(least).map(|(most, least)| most - granted * (most - least)).collect()
 }
 
 /// The paces for which the nodes have some `slots`, if they would have the `usual` ones at equal paces.
@@ -109,6 +144,20 @@ mod tests {
         paces[..4].fill(0.5);
         assert_eq!([paces, [1.0; 8]].map(|earlier| percents(paces, earlier)[3]), [33, 78]);
         assert_eq!(paces_of_slots([10, 9, 40].into_iter(), &[8, 36, 32]), [1.0, 0.2, 1.0]);
+    }
+
+    #[test]
+    fn a_few_fast_nodes_get_no_more_and_one_in_a_spell_gets_the_square_of_its_presence() {
+        let (all, mut speeds) = (nodes([(1, 1); 12]), [Some(1.0); 12]);
+        speeds[0] = Some(2.0);
+        assert_eq!(paces(&all, &speeds, 1.33), Some(vec![1.0; 12]));
+        let (mut lasting, mut presences) = ([1.0; 12], [Presence(80); 12]);
+        lasting[1..3].copy_from_slice(&[0.125, 2.0]);
+        presences[..4].copy_from_slice(&[40, 40, 100, 64].map(Presence));
+        assert_eq!(in_spells(&all, &lasting, &presences)[..4], [0.25, 0.125, 2.0, 1.0]);
+        assert_eq!(within_presence(lasting.into(), &presences, 1.33)[..4], [0.5, 0.125, 2.0, 1.0]);
+        presences[..5].fill(Presence(0));
+        assert!((speed(&all, &in_spells(&all, &[1.0; 12], &presences)) - 10.0).abs() < 1e-9);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_dna::with_width;
-use thresh_exchange::{Result, Sink, Team};
+use thresh_exchange::{Presence, Result, Sink, Team};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::library::{GivenAs, ReadLengths};
 use thresh_rules::{Options, ReadFacts, Sampling, Series};
@@ -34,6 +34,8 @@ use crate::trim::TailCache;
 
 /// The tag with which a member says that it has finished reading. Any other is the index of some bins.
 const HAS_READ: u64 = u64::MAX;
+/// A member that is less present than this stops sending. It needs its processors to receive, and others can scatter its batches later.
+const LEAST_PRESENCE: Presence = Presence(33);
 
 /// What a member needs to begin early. The whole team must call each method.
 pub struct EarlyStart<'a> {
@@ -68,6 +70,8 @@ pub struct HeadStart {
     /// The batches that this member has sent: at first their places among those that it has read, and then their numbers in the job.
     /// It is `None` if one of them has none.
     sent: Option<Vec<usize>>,
+    /// The frames and the bytes that they have taken.
+    traffic: (u64, u64),
 }
 
 /// What one node receives in an early scatter.
@@ -158,7 +162,7 @@ impl EarlyStart<'_> {
         });
         let arrivals = Arc::new(Arrivals { bins: bins.collect(), still_reading: late.into() });
 
-        let sent = Mutex::new(Vec::new());
+        let (sent, before) = (Mutex::new(Vec::new()), team.gauges().sent());
         team.exchange_into(arrivals.clone(), |post| {
             let batches = finish_reading()?;
             if is_late {
@@ -168,7 +172,7 @@ impl EarlyStart<'_> {
             with_width!(plan.k(), W => {
                 let tools = || (Cutter::new(&plan), Counter::<W>::new(&plan), Vec::new(), Vec::new());
                 team.for_each(batches, tools, |(cutter, counter, spans, clipped), index| {
-                    if arrivals.still_reading.load(Relaxed) == 0 {
+                    if arrivals.still_reading.load(Relaxed) == 0 || team.presence() < LEAST_PRESENCE {
                         return Ok(());
                     }
                     let batch = self.trimmed(index)?.0;
@@ -181,13 +185,15 @@ impl EarlyStart<'_> {
                         })?;
                     }
                     sent.lock().push(index);
+                    team.note_presence();
                     Ok(arrivals.bins.iter().try_for_each(|(_, bins)| counter.condense(bins))?)
                 })
                 .map(drop)
             })
         })?;
         let Arrivals { bins, .. } = Arc::into_inner(arrivals).expect("the step is over");
-        Ok(HeadStart { plan: Arc::new(plan), bins, sent: Some(sent.into_inner()) })
+        let (sent, after) = (Some(sent.into_inner()), team.gauges().sent());
+        Ok(HeadStart { plan: Arc::new(plan), bins, sent, traffic: (after.0 - before.0, after.1 - before.1) })
     }
 
     fn trimmed(&self, index: usize) -> io::Result<(Batch, GivenAs)> {
@@ -205,9 +211,11 @@ impl HeadStart {
         Self { sent: self.sent.and_then(|sent| sent.into_iter().map(number_of).collect()), ..self }
     }
 
-    /// Gives the plan and the inboxes with which a round at `k` goes on, if it can. The whole team must call this.
-    pub(super) fn resume(self, input: &Input, k: usize) -> Result<Option<(Arc<Plan>, Inboxes)>> {
+    /// Gives the plan and the inboxes with which a round at `k` goes on, if it can, and whether most batches are still to be sent.
+    /// The whole team must call this.
+    pub(super) fn resume(self, input: &Input, k: usize) -> Result<Option<(Arc<Plan>, Inboxes, bool)>> {
         let (context, guess) = (input.context, self.plan.k());
+        context.progress.note_scatter(self.bins.iter().map(|it| it.1.bytes()).sum(), self.traffic.0, self.traffic.1);
         let log = |text: String| (context.team.rank() == 0).then(|| tracing::info!("{text}"));
         if guess != k || context.withheld.is_some() {
             log(format!("the k-mers that were sent during the reading, at k={guess}, are not those that are counted"));
@@ -220,6 +228,7 @@ impl HeadStart {
         }
         log(format!("{} of {} batches were sent during the reading", had.count_ones(..), context.reads.batches));
         let resume = |(shards, bins)| Ok((shards, Arc::new(Inbox::resumed(bins, input.batches(), &had)?)));
-        Ok(Some((self.plan, self.bins.into_iter().map(resume).collect::<Result<_>>()?)))
+        let lacks_most = 2 * had.count_ones(..) < context.reads.batches;
+        Ok(Some((self.plan, self.bins.into_iter().map(resume).collect::<Result<_>>()?, lacks_most)))
     }
 }

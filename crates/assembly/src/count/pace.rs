@@ -47,12 +47,18 @@ pub fn share_by_capacity(context: &Context) {
     }
 }
 
-fn set_shares(Context { team, node, .. }: &Context, paces: &[f64]) {
-    let peak_bytes = node.workload.bases as f64 * node.workload.peak_bytes_per_base;
-    let capacities = team.capacities();
+/// Sets the lasting shares. In a large job, they are [dealt anew](thresh_exchange::Team::deal_anew) from those.
+fn set_shares(Context { team, node, reads, tuning, .. }: &Context, paces: &[f64]) {
+    let (capacities, peak_bytes) = (team.capacities(), node.workload.bases as f64 * node.workload.peak_bytes_per_base);
     let slots_at = |paces: &[f64]| apportion::slots(&capacities, paces, peak_bytes);
-    let earlier = apportion::paces_of_slots(team.shares().all(), &slots_at(&vec![1.0; team.size()]));
-    team.set_shares(&slots_at(&apportion::cautious(&capacities, paces, &earlier)));
+    let earlier = apportion::paces_of_slots(team.lasting_shares().all(), &slots_at(&vec![1.0; team.size()]));
+    let lasting = apportion::cautious(&capacities, paces, &earlier);
+    team.set_shares(&slots_at(&lasting));
+    if reads.batches >= tuning.balance_from_batches * team.size() {
+        team.set_dealer(move |presences| {
+            apportion::slots(&capacities, &apportion::in_spells(&capacities, &lasting, presences), peak_bytes)
+        });
+    }
 }
 
 /// Sets the shares by a trial, if shards are to be placed on several hosts in a job that is large and has the memory that it would like.
@@ -139,14 +145,16 @@ pub(crate) fn revise_shares(context: &Context) -> Result<()> {
 /// Does that after some `work`, on whose first reduction the times ride.
 pub(crate) fn revise_shares_after<T>(context: &Context, work: impl FnOnce() -> Result<T>) -> Result<T> {
     let Context { team, node, .. } = context;
-    let busy = node.spans_hosts.then(|| team.gather_later(team.take_busy_time()));
+    let busy = node.spans_hosts.then(|| team.gather_later((team.take_busy_time(), team.usual_presence())));
     let done = work()?;
-    if let Some(busy) = busy
-        && let Some(paces) = revised(&team.capacities(), &team.shares(), &busy.get(team)?)
-    {
-        set_shares(context, &paces);
+    if let Some(busy) = busy {
+        let (busy, presences): (Vec<_>, Vec<_>) = busy.get(team)?.into_iter().unzip();
+        if let Some(paces) = revised(&team.capacities(), &team.lasting_shares(), &busy) {
+            // A node that has been spared in its spells has not been busy for long.
+            set_shares(context, &apportion::within_presence(paces, &presences, TOLERANCE_IN_TRIAL));
+        }
     }
-    Ok(done)
+    team.deal_anew().map(|()| done)
 }
 
 fn revised(capacities: &[Capacity], shares: &Shares, busy: &[Duration]) -> Option<Vec<f64>> {

@@ -143,10 +143,10 @@ impl Table {
         }
         context.enter(k, Phase::SCATTER);
         let resumed = head_start.map_or(Ok(None), |it| it.resume(input, k))?;
-        let has_head_start = resumed.is_some();
-        if let Some((plan, inboxes)) = resumed {
+        let lacks_most = resumed.map(|(plan, inboxes, lacks_most)| {
             *self = Self { subject, plan: Some(plan), inboxes, ..Self::default() };
-        }
+            lacks_most
+        });
         let (plan, mut inventories) = self.take_inventory(input, k)?;
         let find = || SavedTasks::find(context, digest(&(self.subject, &plan, context.options)));
         let mut saved = sealer.keeps_little().then(find).transpose()?;
@@ -155,9 +155,11 @@ impl Table {
         }
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         // The jobs that are worth a trial are also those that gain from waves, and have the memory for them.
-        // A fault drops what is held for later waves, though.
-        let in_waves =
-            has_head_start || !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?;
+        // A fault drops what is held for later waves, though. And after a long head start they would only tie all hosts to the slowest.
+        let in_waves = match lacks_most {
+            Some(lacks_most) => lacks_most,
+            None => !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?,
+        };
         let shares = Vec::from_iter(team.shares().all().map(u64::from));
         let placement = placement::place(&inventories, &weights, &shares, if in_waves { &WAVE_OF_SHARD } else { &[0] });
         self.take_on(input, &plan, &placement)?;

@@ -7,7 +7,7 @@ mod saved;
 use std::cell::{Ref, RefCell};
 
 use serde::Serialize;
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Urgency};
 use thresh_graph::Sequences;
 use thresh_pairs::{Batches, Figures, Input, Joiner, LaneShare, Memo, Step, Totals};
 use thresh_report::Pairing;
@@ -28,6 +28,8 @@ use crate::saved_tasks::SavedTasks;
 use crate::scaffolds::{self, Scaffolded};
 use crate::stage::{Stage, digest};
 
+/// The k-mers near the ends of the unitigs are indexed, while the copies of the graph travel.
+const INDEX: Phase = Phase::named("index");
 /// Reads are looked up in the unitigs.
 const ANCHOR: Phase = Phase::named("anchor");
 /// They are sent to the ends that they reach over.
@@ -115,7 +117,7 @@ fn join_and_measure(
 ) -> Result<Result<Finished, Unusable>> {
     let surveyed = assembly.surveyed.clone().expect("the graph was built for pairs");
     let (rules, mate_lanes) = (&surveyed.rules, context.reads_of(GivenAs::MatePairs).lanes);
-    context.enter(rules.k, ANCHOR);
+    context.enter(rules.k, INDEX);
     let joined = with_batches(context, rules.k, &mate_lanes, |batches| {
         join(context, &assembly, rules, batches, &memo.for_reads(context.reads.digest).0, keys)
     });
@@ -141,15 +143,20 @@ fn join<'a>(
     [key, with_lanes]: [u64; 2],
 ) -> Result<Result<Joined<'a>, Unusable>> {
     let (team, totals, given_rules) = (context.team, &Totals::default(), || Ok(*rules));
-    context.progress.expect(batches.numbers.len());
     let placements = RefCell::new(SavedTasks::find(context, digest(&(with_lanes, "placed")))?);
     let waypoints = &TaskWaypoints { context, batches: batches.numbers, memo: &memo.placements, placements };
     let [store, second_store] = &[0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });
-    let joiner =
-        match Joiner::new(team, Input { graph: &assembly.graph, rules, batches, memo, store, waypoints, totals })? {
-            Ok(joiner) => joiner,
-            Err(unusable) => return Ok(Err(unusable)),
-        };
+    let input = Input { graph: &assembly.graph, rules, batches, memo, store, waypoints, totals };
+    let on_indexed = || {
+        team.catch_up_with(Urgency::High)?;
+        context.enter(rules.k, ANCHOR);
+        context.progress.expect(batches.numbers.len());
+        Ok(())
+    };
+    let joiner = match Joiner::after_index(team, input, on_indexed)? {
+        Ok(joiner) => joiner,
+        Err(unusable) => return Ok(Err(unusable)),
+    };
     let scaffold = |joiner: &Joiner, contigs: Stage<Draft<Sequences>>| {
         let stage = contigs.then("scaffolds", (), |draft| scaffolds::by_pairs(context, rules, joiner, draft));
         Ok(Joined { scaffolded: stage.run()?, inserts: joiner.inserts.clone(), distant: joiner.distant })
@@ -181,6 +188,7 @@ fn spell<'a>(
 ) -> Stage<'a, Draft<Spelt>> {
     let announce = move |step| match step {
         Step::Recruit => {
+            context.team.hurry(Urgency::Medium);
             context.enter(k, RECRUIT);
             context.progress.expect(batches.numbers.len());
         }

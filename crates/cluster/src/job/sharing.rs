@@ -174,7 +174,7 @@ mod tests {
             let _pass = team.share(TaskKind::OfBatch, (0..100).collect(), None);
             let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
             let ask = |epoch, rank, serial| {
-                let plea = serde_json::json!({"pass": 0, "left": 0, "threads": 1, "bytes": 0, "batches": Vec::from_iter(0..100)});
+                let plea = serde_json::json!({"pass": 0, "left": 0, "threads": 1, "presence": 100, "bytes": 0, "batches": Vec::from_iter(0..100)});
                 let request = (PleaId { epoch, rank, serial }, serde_json::from_value(plea).unwrap());
                 match runtime.block_on(latest.answer(&scheduler, &Traffic::default(), Duration::from_secs(60), request))
                 {

@@ -265,7 +265,7 @@ impl Cluster {
             stamper: crate::workload::FIXED_STAMP,
             network: Arc::new(Dialler(self.network.clone(), port, neighbours)),
             disk: Arc::new(disk),
-            scheduler: Arc::new(Coroutines),
+            scheduler: Arc::new(Coroutines::default()),
             observer: Arc::new(Watcher(window.clone(), judge.clone(), port)),
         };
         window.lock().place = Some(Place::default());

@@ -5,13 +5,14 @@
 use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
 use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 use futures_util::future::join_all;
-use thresh_exchange::Scheduler;
+use thresh_exchange::{Scheduler, ThreadTimes};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, advance, sleep, sleep_until};
 
@@ -85,7 +86,11 @@ fn park(mut future: Pin<&mut dyn Future<Output = ()>>) {
 }
 
 /// Now and then a program is late to get a processor, which varies its order among the tasks.
-pub struct Coroutines;
+#[derive(Default)]
+pub struct Coroutines {
+    /// How often a thread's times have been taken.
+    readings: AtomicU64,
+}
 
 impl Coroutines {
     pub fn dawdle() {
@@ -116,6 +121,12 @@ impl Scheduler for Coroutines {
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
         park(future);
         Self::dawdle();
+    }
+
+    /// Nodes seem to have slow spells, so their shares keep changing. This draws nothing, so it leaves a seed's faults as they are.
+    fn take_thread_times(&self) -> ThreadTimes {
+        let computing = 20 + thresh_dna::mix(self.readings.fetch_add(1, Relaxed)) % 180;
+        ThreadTimes { awake: Duration::from_millis(200), computing: Duration::from_millis(computing) }
     }
 }
 

@@ -199,9 +199,10 @@ impl Team {
         finish: impl FnOnce(T) -> R,
     ) -> Result<R> {
         let mut riders = self.take_riders();
-        let own = (value, riders.own_values());
-        let merge = |a: (T, _), b: (T, _)| (merge(a.0, b.0), riders.merge(a.1, b.1));
-        let (result, merged) = self.reduce_along_tree(own, merge, |(value, merged)| (finish(value), merged))?;
+        let own = (value, riders.own_values(), self.presence_to_tell());
+        let merge = |a: (T, _, _), b: (T, _, _)| (merge(a.0, b.0), riders.merge(a.1, b.1), [a.2, b.2].concat());
+        let (result, merged, presences) = self.reduce_along_tree(own, merge, |it| (finish(it.0), it.1, it.2))?;
+        self.hear_presences(presences);
         riders.deliver(merged);
         Ok(result)
     }

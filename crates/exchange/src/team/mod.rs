@@ -5,6 +5,7 @@ mod behind;
 mod beside;
 mod collectives;
 mod conversation;
+mod dealing;
 mod riders;
 mod sharing;
 
@@ -18,13 +19,15 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use thresh_pool::Pool;
 use tokio::runtime::{EnterGuard, Handle};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use self::behind::Behind;
+pub use self::behind::{Leisure, Urgency};
 pub use self::collectives::{Post, Volume};
 pub use self::conversation::Crew;
+use self::dealing::Dealing;
 pub use self::riders::Later;
 use self::riders::Rider;
 use self::sharing::Sharing;
@@ -33,6 +36,7 @@ use crate::frame::Kind;
 use crate::kept::{Allowance, Kept};
 use crate::link::{Half, Halves, Link, Source};
 use crate::outgoing::Outgoing;
+use crate::presence::PresenceMeter;
 use crate::renewal::{Event, Watchman};
 use crate::steps::Steps;
 use crate::switch::Switch;
@@ -45,7 +49,8 @@ pub struct Team {
     /// For each port, the channel on which the peer's values for reductions arrive.
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
-    shares: Mutex<Arc<Shares>>,
+    /// The present shares, and the lasting ones.
+    shares: Mutex<[Arc<Shares>; 2]>,
     capacities: OnceLock<Arc<[Capacity]>>,
     most_gathered_bytes: AtomicUsize,
     riders: Mutex<Vec<Rider>>,
@@ -54,7 +59,10 @@ pub struct Team {
     runtime: Handle,
     steps: Steps,
     behind: Mutex<Vec<Behind>>,
+    is_at_barrier: watch::Sender<bool>,
     sharing: Sharing,
+    presence: Arc<PresenceMeter>,
+    dealing: Dealing,
     /// There is none unless the links can be renewed.
     allowance: Option<Arc<Allowance>>,
     watchman: mpsc::UnboundedSender<Event>,
@@ -117,7 +125,7 @@ impl Team {
             switch,
             values,
             threads: setup.threads,
-            shares: Mutex::new(Arc::new(Shares::new(&vec![1; setup.grid.size()]))),
+            shares: Mutex::new([(); 2].map(|()| Arc::new(Shares::new(&vec![1; setup.grid.size()])))),
             capacities: OnceLock::new(),
             most_gathered_bytes: setup.grid.most_gathered_bytes().into(),
             riders: Mutex::default(),
@@ -126,7 +134,10 @@ impl Team {
             runtime: Handle::current(),
             steps: Steps::default(),
             behind: Mutex::default(),
+            is_at_barrier: watch::Sender::new(false),
             sharing: Sharing::default(),
+            presence: Arc::default(),
+            dealing: Dealing::default(),
             allowance,
             watchman,
             _tasks: tasks,
@@ -180,13 +191,18 @@ impl Team {
 
     /// Which node owns each hash. The shares are equal until they are [set](Team::set_shares).
     pub fn shares(&self) -> Arc<Shares> {
-        self.shares.lock().clone()
+        self.shares.lock()[0].clone()
+    }
+
+    /// The shares as they were last set, whether or not they have been [dealt anew](Team::deal_anew) since.
+    pub fn lasting_shares(&self) -> Arc<Shares> {
+        self.shares.lock()[1].clone()
     }
 
     /// Changes the shares. All nodes must do so between the same two steps, while no data has to be found by its hash.
     pub fn set_shares(&self, shares: &[u8]) {
         assert_eq!(shares.len(), self.size(), "every node has a share");
-        *self.shares.lock() = Arc::new(Shares::new(shares));
+        self.shares.lock().fill(Arc::new(Shares::new(shares)));
     }
 
     /// For work of many rounds of which so many bytes are left on all nodes: the rank of a node that should finish it alone, if
@@ -296,7 +312,9 @@ impl Team {
         };
         let work = || {
             let _within = self.enter_runtime();
+            self.scheduler.take_thread_times();
             worker(&take_tasks);
+            self.note_presence();
         };
         if self.pool.is_short() {
             self.scheduler.end_kept_threads();
@@ -364,7 +382,9 @@ impl Team {
         let is_observed = self.steps.observer.get().is_some();
         let processor_time = || if is_observed { self.scheduler.processor_time() } else { Duration::ZERO };
         let (start, used) = (Instant::now(), processor_time());
+        self.is_at_barrier.send_replace(true);
         let result = self.wait(future);
+        self.is_at_barrier.send_replace(false);
         self.steps.add_time_at_barrier(start.elapsed(), processor_time().saturating_sub(used));
         result
     }

@@ -2,7 +2,7 @@
 //!
 //! Each node works through its own [`Backlog`] from the front. Now and then it tells each partner how many tasks it has left, and is
 //! granted some from the back of a longer backlog. It does those first, and so falls behind its other partners in turn. Thus the work of a
-//! slow node spreads over the whole team, although each task can go to only a few nodes. No speed is measured, and each partner is asked
+//! slow node spreads over the whole team, although each task can go to only a few nodes. A node in a slow spell gives away nearly all that it can. Each partner is asked
 //! by itself, so that a slow answer delays no other. See `journal/shared-scans.md`.
 //!
 //! Sending the input of a task costs its owner time too. A partner whose grant has taken longer to come than it would have taken to do is not asked again.
@@ -104,14 +104,14 @@ impl Team {
         let inputs = inputs.map(|it| if room.is_some() { it.interrupting(self.interrupter()) } else { it.too_large() });
         partners.retain(|_| room.is_some());
         let threads = if partners.is_empty() { own.len() } else { usize::MAX }.min(self.threads);
-        let backlog = Arc::new(Backlog::new(pass, self.threads, own, inputs));
+        let backlog = Arc::new(Backlog::new(pass, self.threads, own, inputs).of(&self.presence));
         let granted = watch::Sender::new(Granted { partners: partners.len(), ..Granted::default() });
 
         let mut askers = JoinSet::new();
         if let Some(broker) = broker {
             broker.publish(backlog.clone());
             let batches = (kind == TaskKind::OfBatch).then(|| broker.batches());
-            let plea = Plea { pass, left: 0, threads: self.threads, bytes, batches };
+            let plea = Plea { pass, left: 0, threads: self.threads, presence: self.presence(), bytes, batches };
             let levels = partners.len() <= MOST_PARTNERS_TO_LEVEL_WITH;
             for rank in partners {
                 let (broker, backlog, granted) = (broker.clone(), backlog.clone(), granted.clone());
@@ -166,6 +166,7 @@ fn mark(pass: u64, number: usize) -> u64 {
 impl SharedTasks<'_> {
     /// Gives the calling thread a task, for which it may have to wait. Gives none once no more are to be had.
     pub fn next(&self) -> Result<Option<Task>> {
+        self.team.note_presence();
         loop {
             self.team.check()?;
             let (mut task, mut is_last_look) = (None, false);
@@ -247,7 +248,8 @@ impl Asker {
 
     /// Gives `false` if it has stopped sooner, because the inputs came too slowly.
     async fn ask_until_refused(&self, plea: &Plea) -> Result<bool> {
-        let mut own_at_refusal = Some(self.backlog.left());
+        // The first request comes after an eighth, so that a partner in a slow spell is relieved soon.
+        let mut own_at_refusal = Some(self.backlog.left() * 7 / 6);
         loop {
             if let Some(own) = own_at_refusal {
                 self.backlog.shrunk_to(if self.levels { own * 3 / 4 } else { 0 }).await;
@@ -259,7 +261,10 @@ impl Asker {
             let own = self.backlog.left();
             let left = own + self.granted.borrow().tasks.len();
             let asked = Instant::now();
-            let tasks = self.broker.ask(self.rank, Plea { left, ..plea.clone() }).await?;
+            let tasks = self
+                .broker
+                .ask(self.rank, Plea { left, presence: self.backlog.presence.read(), ..plea.clone() })
+                .await?;
             let is_wasteful = plea.bytes > 0 && Task::is_sooner_done(&tasks, asked.elapsed());
             tracing::trace!(from = self.rank, left, granted = tasks.len(), waited = ?asked.elapsed(), is_wasteful);
             own_at_refusal = tasks.is_empty().then_some(own);

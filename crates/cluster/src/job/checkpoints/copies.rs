@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use thresh_exchange::{Interrupted, Interrupter, Result, Scheduler};
+use thresh_exchange::{Interrupted, Interrupter, Leisure, Result, Scheduler};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -15,8 +15,14 @@ use super::survey::KeyAndVersion;
 use crate::protocol::{Request, Response};
 use crate::store::replicator::{Replicator, at_once_in_background};
 
-/// A file, and the team that is interrupted if it cannot be written.
-type Target = Arc<(Arc<Writer>, Interrupter)>;
+/// A part that is copied at [`Leisure`] waits at most so long for that, at its sender and again at its receiver.
+const LONGEST_DELAY: Duration = Duration::from_millis(100);
+
+/// A file, the team that is interrupted if it cannot be written, and that team's leisure if the copies are to wait for that.
+type Target = Arc<(Arc<Writer>, Interrupter, Option<Leisure>)>;
+
+/// A copy is given by the rank that is to get it, the number of its part, and its record.
+pub(super) type Copy = (usize, u64, Record);
 
 /// The files into which a node takes such copies. Its program makes and deletes them, so a late copy leaves nothing behind.
 #[derive(Default)]
@@ -24,11 +30,17 @@ pub(crate) struct IncomingCopies(watch::Sender<BTreeMap<KeyAndVersion, Option<Ta
 
 impl IncomingCopies {
     /// Takes copies from now on.
-    pub(super) fn open(&self, id: KeyAndVersion, writer: Arc<Writer>, interrupter: Interrupter) {
-        self.0.send_modify(|all| drop(all.insert(id, Some(Arc::new((writer, interrupter))))));
+    pub(super) fn open(
+        &self,
+        id: KeyAndVersion,
+        writer: Arc<Writer>,
+        interrupter: Interrupter,
+        leisure: Option<Leisure>,
+    ) {
+        self.0.send_modify(|all| drop(all.insert(id, Some(Arc::new((writer, interrupter, leisure))))));
     }
 
-    /// Refuses further copies of one version.
+    /// Drops further copies of one version.
     pub(super) fn close(&self, id: KeyAndVersion) {
         self.0.send_modify(|all| drop(all.insert(id, None)));
     }
@@ -50,9 +62,11 @@ impl IncomingCopies {
         let opened = async { files.wait_for(|all| all.contains_key(&id)).await.ok()?[&id].clone() };
         let target = match timeout(limit / 2, opened).await {
             Ok(Some(target)) => target,
-            Ok(None) => return Response::Refused("it has no use for the copy".to_owned()),
+            // The checkpoint has been replaced meanwhile.
+            Ok(None) => return Response::Done,
             Err(_) => return Response::Underway,
         };
+        await_leisure(target.2.clone()).await;
         let writer = target.0.clone();
         match scheduler.offload(move || writer.append(part, &body)).await {
             Ok(_) => Response::Done,
@@ -64,18 +78,27 @@ impl IncomingCopies {
     }
 }
 
-/// Sends some copies. Each is given by the rank that is to get it, the number of its part, and its record.
+async fn await_leisure(leisure: Option<Leisure>) {
+    if let Some(leisure) = leisure {
+        leisure.wait(LONGEST_DELAY).await;
+    }
+}
+
+/// Sends some copies, at this node's `leisure` if that is given. A slow receiver delays no other.
 pub(super) async fn send(
     replicator: Arc<Replicator>,
     scheduler: Arc<dyn Scheduler>,
     (key, version): KeyAndVersion,
-    copies: Vec<(usize, u64, Record)>,
+    copies: Vec<Copy>,
+    leisure: Option<Leisure>,
 ) -> Result<()> {
     let (largest, replicator) = (copies.iter().map(|(.., record)| record.length).max().unwrap_or(0), &replicator);
-    let send = |(peer, part, record): (usize, u64, Record)| {
+    let send = |(peer, part, record): Copy| {
         let (node, length) = (replicator.members[peer], record.length as usize);
-        let body = scheduler.offload(move || record.read());
+        let (scheduler, leisure) = (&scheduler, leisure.clone());
         async move {
+            await_leisure(leisure).await;
+            let body = scheduler.offload(move || record.read());
             let request = Request::Copy { key, version, part, body: body.await?.into() };
             loop {
                 match replicator.call(node, &request).await {
@@ -90,5 +113,10 @@ pub(super) async fn send(
             Ok(())
         }
     };
-    stream::iter(copies).map(Ok).try_for_each_concurrent(at_once_in_background(largest), send).await
+    let mut by_peer = BTreeMap::<usize, Vec<Copy>>::new();
+    copies.into_iter().for_each(|copy| by_peer.entry(copy.0).or_default().push(copy));
+    let at_once = at_once_in_background(largest);
+    let for_each_peer = at_once.div_ceil(by_peer.len().max(1));
+    let send_all = |copies: Vec<Copy>| stream::iter(copies).map(Ok).try_for_each_concurrent(for_each_peer, &send);
+    stream::iter(by_peer.into_values()).map(Ok).try_for_each_concurrent(at_once, send_all).await
 }

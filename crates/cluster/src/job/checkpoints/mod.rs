@@ -1,8 +1,9 @@
 //! Keeps the checkpoints of the assembly's stages on the nodes' disks.
 //!
-//! A node writes each part that it contributes to its own disk, and goes on with its work while [`copies`] travel to its partners.
-//! So saving takes no step, and a loss in the next few steps costs the work since the checkpoint before. Under churn the next
-//! step waits for the copies. The team also waits for those of a replacement that makes others needless, such as the graph.
+//! A node writes each part that it contributes to its own disk, and goes on with its work. The [`copies`] travel to its partners while
+//! both ends wait at barriers, so they cost next to nothing to a host that the team is waiting for. Saving thus takes no step, and a loss
+//! until the copies have arrived costs the work since the checkpoint before. Under churn the next step waits for them. Otherwise each has
+//! an [`Urgency`]. It is high for the second copy of a replacement that makes others needless, medium for its third, and low for all else.
 //! See `journal/copies-behind-the-work.md`.
 //! When a team begins, every node reads and checks what it has, and one [`survey`] shows of which checkpoints all parts are there.
 //!
@@ -16,7 +17,7 @@
 //! - A checkpoint is used only if the present team holds a sound copy of every part of one *version*. A version is
 //!   what one team saved under one key in one attempt, so parts that were cut in different ways are never mixed, and a
 //!   version alone says what a checkpoint holds.
-//! - An earlier checkpoint is deleted only after every node has written all that it was sent of its replacement.
+//! - An earlier checkpoint is deleted only after every part of its replacement has as many copies as a batch.
 //! - Everything in a checkpoint can be computed again from the saved reads. So checkpoints are not synced, and losing
 //!   one costs only time.
 
@@ -28,9 +29,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use thresh_assembly::{Checkpoint, Checkpoints, Parts, Role};
-use thresh_exchange::{Result, Scheduler};
+use thresh_exchange::{Result, Scheduler, Urgency};
 
 pub(crate) use self::copies::IncomingCopies;
 use self::file::{Name, Tally, Writer};
@@ -46,9 +48,6 @@ const SUMMARY_ONLY: u64 = 0;
 
 /// The copies of each part of a replacement, in a team of as many hosts.
 const COPIES: usize = 3;
-
-/// The steps that a node may take before its copies must have arrived. Most are short, and wait for one slow host while the others copy.
-const STEPS_TO_COPY: u32 = 12;
 
 /// The checkpoints as one node sees them in one epoch.
 pub(super) struct DiskCheckpoints<'a> {
@@ -114,13 +113,13 @@ impl<'a> DiskCheckpoints<'a> {
         let (member, holders, mut lacking) = (self.member, std::mem::take(&mut held.holders), Vec::new());
         if !self.is_supplier(member.rank()) {
             let writer = self.create(key, held.version, &held.description, 0)?;
-            self.incoming.open((key, held.version), writer, member.team.interrupter());
+            self.incoming.open((key, held.version), writer, member.team.interrupter(), None);
         }
         for (&part, record) in &held.share {
             let targets = member.placement.targets(&holders[&part], copies, lacking.len()).into_iter();
             lacking.extend(targets.filter(|&rank| !self.is_supplier(rank)).map(|rank| (rank, part, record.clone())));
         }
-        Ok(copies::send(self.replicator.clone(), self.scheduler.clone(), (key, held.version), lacking))
+        Ok(copies::send(self.replicator.clone(), self.scheduler.clone(), (key, held.version), lacking, None))
     }
 
     fn create(&self, key: u64, version: u64, description: &Description, parts: usize) -> Result<Arc<Writer>> {
@@ -135,6 +134,7 @@ impl<'a> DiskCheckpoints<'a> {
         &self,
         (key, version): (u64, u64),
         roles: &[Role],
+        urgency: Urgency,
         sending: impl Future<Output = Result<()>> + Send + 'static,
     ) -> Result<()> {
         let in_use = self.in_use.lock().clone();
@@ -150,8 +150,12 @@ impl<'a> DiskCheckpoints<'a> {
                 disk.remove(&name.text())
             })
         };
-        self.member.team.do_behind(if self.member.is_under_churn { 0 } else { STEPS_TO_COPY }, sending, delete);
+        self.member.team.do_behind(self.unless_under_churn(urgency), sending, delete);
         Ok(())
+    }
+
+    fn unless_under_churn(&self, urgency: Urgency) -> Urgency {
+        if self.member.is_under_churn { Urgency::Now } else { urgency }
     }
 }
 
@@ -183,7 +187,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
             self.in_use.lock().insert(key);
         } else {
             // The team that saved it may have been interrupted before it could do this.
-            self.replace_others((key, found.version), &[Role::Replacement], async { Ok(()) })?;
+            self.replace_others((key, found.version), &[Role::Replacement], Urgency::Now, async { Ok(()) })?;
         }
         Ok(Some(found.into_checkpoint()))
     }
@@ -202,20 +206,28 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let (numbers, description) =
             (parts.numbers(team), Description { writers: team.size(), summary: summary.into() });
         let writer = self.create(key, version, &description, numbers.len())?;
-        self.incoming.open((key, version), writer.clone(), team.interrupter());
+        let leisure = (!self.member.is_under_churn).then(|| team.leisure());
+        self.incoming.open((key, version), writer.clone(), team.interrupter(), leisure.clone());
 
         let tally = Tally { rank: team.rank(), parts: numbers.len() }.number();
         let write = |(index, number)| Ok((number as u64, writer.append(number as u64, &part(index)?)?));
         let mut records = team.map(numbers.into_iter().enumerate().collect(), write)?;
         records.push((tally, writer.append(tally, &[])?));
 
-        let (placement, copies, mut to_send) = (self.member.placement_for_checkpoints(), self.copies(role), Vec::new());
+        let (placement, copies) = (self.member.placement_for_checkpoints(), self.copies(role));
+        let (has_further, mut first, mut further) = (copies > self.member.copies, Vec::new(), Vec::new());
         for (turn, (number, record)) in records.iter().enumerate() {
             // Every node deals its parts to its partners in the same turns, so each is sent as many as the others.
             let targets = placement.first_targets(copies, turn);
-            to_send.extend(targets.into_iter().map(|rank| (rank, *number, record.clone())));
+            let mut targets = Vec::from_iter(targets.into_iter().map(|rank| (rank, *number, record.clone())));
+            let is_further = has_further && targets.len() >= self.member.copies;
+            further.extend(targets.pop_if(|_| is_further));
+            first.extend(targets);
         }
-        let sending = copies::send(self.replicator.clone(), self.scheduler.clone(), (key, version), to_send);
+        let send = |copies| {
+            copies::send(self.replicator.clone(), self.scheduler.clone(), (key, version), copies, leisure.clone())
+        };
+        let (first, further) = (send(first).shared(), send(further));
 
         let is_in_use = |it: &u64| *it != key && role_of(*it) == Role::Replacement && self.in_use.lock().contains(it);
         let replaces_any = role == Role::Replacement && !self.on_disk.lock().keys().all(is_in_use);
@@ -230,9 +242,11 @@ impl Checkpoints for DiskCheckpoints<'_> {
             self.in_use.lock().insert(key);
             if self.member.is_under_churn { &[] } else { &[Role::Supplement] }
         };
-        self.replace_others((key, version), replaced, sending)?;
-        if replaces_any {
-            team.catch_up()?;
+        let urgency = if replaces_any { Urgency::High } else { Urgency::Low };
+        self.replace_others((key, version), replaced, urgency, first.clone())?;
+        if has_further {
+            let then_further = async { first.await.map(|()| further)?.await };
+            team.do_behind(self.unless_under_churn(urgency.min(Urgency::Medium)), then_further, || Ok(()));
         }
         Ok(saved.into_checkpoint())
     }
