@@ -629,7 +629,7 @@ not in this repository, since the tests have taken their place.
 - [Some polyploids that are contaminated, thin or very uneven were still miscounted](some-polyploids-are-still-miscounted.md)
 - [Some sound CRAM stopped a job](some-sound-inputs-still-stop-a-job.md)
 - [Some variants of a deep molecule's copies were still lost](some-variants-of-a-molecules-copies-are-still-lost.md)
-- [Sorted reads that were dealt into two files are refused (open)](sorted-reads-dealt-into-two-files-are-refused.md)
+- [Sorted reads that were dealt into two files were refused](sorted-reads-dealt-into-two-files-are-refused.md)
 - [Other reads replace acknowledged ones once all manifests are damaged](sound-batches-are-unusable-once-all-manifests-are-damaged.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
 - [The sound end of a link was left out in place of one that had failed](sound-end-of-a-link-goes-in-place-of-a-failed-one.md)

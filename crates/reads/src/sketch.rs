@@ -2,7 +2,7 @@
 //!
 //! All is sampled by its content, so two inputs give the same samples of what they have in common.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use foldhash::fast::FixedState;
 
@@ -11,6 +11,9 @@ use crate::{Batch, LONGEST_SHORT_READ, PackedRead, ReadSums};
 
 /// A *row* is so many consecutive reads. Not even amplicons have that many distinct ones in the same order by chance.
 pub const ROW_READS: usize = 16;
+/// A row of sorted reads goes on for so many. Files into which such reads were dealt in turn have their duplicates in the same order, and
+/// some of those follow each other by chance.
+const SORTED_ROW_READS: usize = 8 * ROW_READS;
 /// A read is sampled with a chance of its length over two to this power, so a batch of the usual size gives about 16.
 const BASES_BITS: u32 = 18;
 /// Shorter reads are sampled as if they had this length.
@@ -59,6 +62,8 @@ pub struct SampledRead {
     pub count: u8,
     /// Whether some of them are paired, or in a row whose order is by chance.
     pub is_by_chance: bool,
+    /// Whether some of them are followed by an equal read within a row's length, as duplicates are in a sorted file.
+    pub is_near_copy: bool,
 }
 
 impl Sketch {
@@ -90,10 +95,11 @@ impl Sketch {
         let asked = rows.iter().copied().chain(around.iter().map(|row| (row * ROW_READS, 1)));
         let by_chance = rows_by_chance(batch, asked.collect());
 
-        let digest_of_row = |&(first, step): &(usize, usize)| {
-            digests[first..].iter().step_by(step).take(ROW_READS).fold(0, |row, &read| thresh_dna::mix(row ^ read))
+        let digest_of_row = |row @ &(first, step): &(usize, usize)| {
+            let reads = digests.get(first..=first + (by_chance.get(row)? - 1) * step)?;
+            Some(reads.iter().step_by(step).fold(0, |row, &read| thresh_dna::mix(row ^ read)))
         };
-        let mut rows = Vec::from_iter(rows.iter().filter(|it| by_chance.binary_search(it).is_ok()).map(digest_of_row));
+        let mut rows = Vec::from_iter(rows.iter().filter_map(digest_of_row));
         rows.sort_unstable();
         rows.dedup();
         let describe = |(at, is_fair): (usize, bool)| SampledRead {
@@ -104,7 +110,8 @@ impl Sketch {
                 _ => 0,
             },
             count: 1,
-            is_by_chance: is_paired || by_chance.binary_search(&(at - at % ROW_READS, 1)).is_ok(),
+            is_by_chance: is_paired || by_chance.contains_key(&(at - at % ROW_READS, 1)),
+            is_near_copy: digests[at + 1..].iter().take(ROW_READS).any(|&it| it == digests[at]),
         };
         Self { sums, reads: count_equal(sampled.into_iter().map(describe).collect()), rows: rows.into() }
     }
@@ -119,6 +126,7 @@ fn count_equal(mut reads: Vec<SampledRead>) -> Box<[SampledRead]> {
     let add = |a: SampledRead, b: SampledRead| SampledRead {
         count: a.count.saturating_add(b.count),
         is_by_chance: a.is_by_chance || b.is_by_chance,
+        is_near_copy: a.is_near_copy || b.is_near_copy,
         ..a
     };
     reads.sort_unstable();
@@ -132,16 +140,23 @@ fn count_equal(mut reads: Vec<SampledRead>) -> Box<[SampledRead]> {
     counted.into()
 }
 
-/// Those of some rows [whose order is by chance](is_by_chance), ascending. Each is given by its first read and its step.
-fn rows_by_chance(batch: &Batch, mut rows: Vec<(usize, usize)>) -> Vec<(usize, usize)> {
+/// Those of some rows [whose order is by chance](is_by_chance), each with the number of its reads. A row is given by its first read and its step.
+fn rows_by_chance(batch: &Batch, mut rows: Vec<(usize, usize)>) -> BTreeMap<(usize, usize), usize> {
     rows.sort_unstable();
     rows.dedup();
     let (mut reads, mut position) = (batch.packed_reads(), 0);
-    rows.retain(|&(first, step)| {
+    let with_length = |(first, step)| {
         reads.by_ref().take(first - std::mem::replace(&mut position, first)).for_each(drop);
-        is_by_chance(&Vec::from_iter(reads.clone().step_by(step).take(ROW_READS)))
-    });
-    rows
+        let row = Vec::from_iter(reads.clone().step_by(step).take(ROW_READS));
+        is_by_chance(&row).then(|| ((first, step), if seems_sorted(&row) { SORTED_ROW_READS } else { ROW_READS }))
+    };
+    rows.into_iter().filter_map(with_length).collect()
+}
+
+/// Whether every second read begins with the same two bases, as in a file that is sorted by the sequences of its reads or of one mate.
+fn seems_sorted(row: &[PackedRead]) -> bool {
+    let start = |read: &PackedRead| read.first_word() & 0xf;
+    (0..2).any(|mate| row[mate..].iter().step_by(2).all(|read| start(read) == start(&row[mate])))
 }
 
 /// Whether these are short reads of which none begins within another, or like it. Deep lanes that are sorted by position and have no

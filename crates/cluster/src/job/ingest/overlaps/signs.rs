@@ -24,6 +24,7 @@ const MOST_HOLDERS_OF_FRAGMENT: usize = 4;
 const IS_ROW: u8 = 1;
 const IS_PROBE: u8 = 2;
 const IS_BY_CHANCE: u8 = 4;
+const IS_NEAR_COPY: u8 = 8;
 
 /// A [`SampledRead`](thresh_reads::SampledRead) or a row, on its way to the owner of its digest.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -40,7 +41,9 @@ impl Sample {
     pub fn all_of(sketch: &Sketch, source: usize, is_probe: impl Fn(u64) -> bool) -> impl Iterator<Item = Self> {
         let source = source as u32;
         let reads = sketch.reads.iter().map(move |it| {
-            let flags = u8::from(is_probe(it.digest)) * IS_PROBE + u8::from(it.is_by_chance) * IS_BY_CHANCE;
+            let flags = u8::from(is_probe(it.digest)) * IS_PROBE
+                + u8::from(it.is_by_chance) * IS_BY_CHANCE
+                + u8::from(it.is_near_copy) * IS_NEAR_COPY;
             Self { digest: it.digest, source, fragment: it.fragment, count: it.count, flags }
         });
         reads.chain(sketch.rows.iter().map(move |&digest| Self {
@@ -80,7 +83,8 @@ pub(super) struct Signs {
 struct OfSource {
     reads: u64,
     sums: ReadSums,
-    /// The sampled fragments that it has just twice.
+    /// The sampled fragments that it has just once, and just twice.
+    singles: u64,
     duplicates: u64,
     /// The sources that have all of its probes, ascending, each with the number of those that it has just once. `None` is all sources.
     wholes: Option<Vec<(usize, u64)>>,
@@ -90,19 +94,33 @@ struct OfSource {
 ///
 /// Independent lanes split them at random, whether they are of PCR or of chance. So one and one is no more frequent than two and none,
 /// and two and two less so than three and one. A common lane gives even splits only. Lanes whose duplicates were removed one by one
-/// also give one and one, so two and two is needed besides.
+/// also give one and one, so two and two is needed besides. Sorted reads that are dealt in turn into several files are split evenly too.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Splits {
     one_and_one: u64,
     two_and_two: u64,
     three_and_one: u64,
+    two_and_one: u64,
+    two_and_more: u64,
+    /// Those of two and two whose copies lie together in both sources.
+    sorted: u64,
 }
 
 impl Splits {
     /// Files that each join several such lanes have up to twice as many of one and one as of two and none.
-    fn show_common_lane(&self, duplicates: u64) -> bool {
-        let two_and_fewer = duplicates - 2 * self.two_and_two;
-        self.one_and_one >= LEAST_FOUND_ONCE + 3 * two_and_fewer && self.two_and_two >= 12 + 4 * self.three_and_one
+    fn show_common_lane(&self, singles: u64, duplicates: u64) -> bool {
+        let two_and_other = duplicates - 2 * self.two_and_two;
+        let one_and_none = singles - 2 * self.one_and_one - self.two_and_one - self.three_and_one;
+        self.one_and_one >= LEAST_FOUND_ONCE + 3 * two_and_other
+            && self.two_and_two >= 12 + 4 * self.three_and_one
+            && !self.show_dealing(one_and_none, two_and_other - self.two_and_one - self.two_and_more)
+    }
+
+    /// Dealing gives two and one, but hardly any two and none. Around a common lane, their ratio is at least a quarter of that of one and
+    /// none to one and one. Half of that, less three for chance, is taken as the bound.
+    fn show_dealing(&self, one_and_none: u64, two_and_none: u64) -> bool {
+        2 * self.sorted > self.two_and_two
+            && 8 * (two_and_none + 3) * self.one_and_one < self.two_and_one * one_and_none
     }
 }
 
@@ -143,15 +161,21 @@ impl Signs {
             return;
         }
         for (index, first) in holders.iter().enumerate() {
-            if first.count == 2 {
-                self.sources.entry(first.source).or_default().duplicates += 1;
-            }
-            for second in holders[index + 1..].iter().filter(|it| matches!(first.count + it.count, 2 | 4)) {
+            let own = self.sources.entry(first.source).or_default();
+            own.singles += u64::from(first.count == 1);
+            own.duplicates += u64::from(first.count == 2);
+            for second in holders[index + 1..].iter().filter(|it| first.count.min(it.count) <= 2) {
                 let splits = self.splits.entry([first.source, second.source]).or_default();
-                match (first.count, second.count) {
+                match (first.count.max(second.count), first.count.min(second.count)) {
                     (1, 1) => splits.one_and_one += 1,
-                    (2, 2) => splits.two_and_two += 1,
-                    _ => splits.three_and_one += 1,
+                    (2, 1) => splits.two_and_one += 1,
+                    (3, 1) => splits.three_and_one += 1,
+                    (2, 2) => {
+                        splits.two_and_two += 1;
+                        splits.sorted += u64::from(first.flags & second.flags & IS_NEAR_COPY != 0);
+                    }
+                    (_, 2) => splits.two_and_more += 1,
+                    _ => {}
                 }
             }
         }
@@ -160,6 +184,7 @@ impl Signs {
     fn add(&mut self, source: usize, more: OfSource) {
         let own = self.sources.entry(source).or_default();
         own.reads += more.reads;
+        own.singles += more.singles;
         own.duplicates += more.duplicates;
         own.sums = own.sums.plus(more.sums);
         match (&mut own.wholes, more.wholes) {
@@ -179,6 +204,9 @@ impl Signs {
             own.one_and_one += more.one_and_one;
             own.two_and_two += more.two_and_two;
             own.three_and_one += more.three_and_one;
+            own.two_and_one += more.two_and_one;
+            own.two_and_more += more.two_and_more;
+            own.sorted += more.sorted;
         }
         self
     }
@@ -200,8 +228,9 @@ impl Signs {
             own.wholes.iter().flatten().find(|it| it.1 >= LEAST_FOUND_ONCE).map(|&(whole, _)| [whole, part])
         });
         let common = self.splits.iter().find(|&(&couple, splits)| {
-            let duplicates = couple.iter().map(|source| self.sources[source].duplicates).sum();
-            couples.have_telling_duplicates(couple) && splits.show_common_lane(duplicates)
+            let [a, b] = couple.map(|source| &self.sources[&source]);
+            couples.have_telling_duplicates(couple)
+                && splits.show_common_lane(a.singles + b.singles, a.duplicates + b.duplicates)
         });
         let may_be_part =
             |own: &OfSource| own.reads >= LEAST_FOUND_ONCE && own.wholes.as_ref().is_none_or(|it| !it.is_empty());
@@ -263,6 +292,15 @@ mod tests {
 
     /// Judges two lanes by a sample that has no probes but those of their first batches.
     fn judge(lanes: [&Lane; 2], sampling: &Sampling, is_close: bool) -> Verdict {
+        judge_as(|reads| Batch::from_reads(reads, false), lanes, sampling, is_close)
+    }
+
+    fn judge_as(
+        pack: impl Fn(&[[u8; 40]]) -> Batch,
+        lanes: [&Lane; 2],
+        sampling: &Sampling,
+        is_close: bool,
+    ) -> Verdict {
         let declared = |id| Declared {
             name: format!("/{id}"),
             pairing: Pairing::SINGLE,
@@ -275,7 +313,7 @@ mod tests {
         let (mut signs, mut samples) = (Signs::default(), Vec::new());
         for (source, lane) in lanes.into_iter().enumerate() {
             for (ordinal, reads) in lane.chunks(30_000).enumerate() {
-                let sketch = Sketch::of(&Batch::from_reads(reads, false), sampling);
+                let sketch = Sketch::of(&pack(reads), sampling);
                 signs.add_batch(source, reads.len() as u64, sketch.sums);
                 samples.extend(Sample::all_of(&sketch, source, |_| ordinal == 0 && !is_close));
             }
@@ -314,6 +352,32 @@ mod tests {
             if choices >= 100_000 {
                 assert_eq!(judge([[&a[..], &c].concat(), [b, c].concat()]), Verdict::Shared([0, 1]), "{choices}");
             }
+        }
+    }
+
+    #[test]
+    fn sorted_pairs_that_were_dealt_in_turn_are_told_from_a_common_lane_in_any_order() {
+        let mate = |read: &[u8; 40]| std::array::from_fn::<_, 40, _>(|at| read[39 - at]);
+        let pairs = |reads: &[[u8; 40]]| Batch::from_pairs(reads.iter().map(|it| [*it, mate(it)]), false);
+        let judge = |[a, b]: [Lane; 2]| judge_as(pairs, [&a, &b], &Sampling::dense(1, 1, []), true);
+        let sorted = |mut lane: Lane| {
+            lane.sort_unstable();
+            lane
+        };
+        for choices in [10_000, 30_000, 60_000, 100_000, 300_000] {
+            let all = sorted(lane(1, 30_000, choices));
+            for files in [2, 3] {
+                let dealt = [0, 1].map(|file| all.iter().copied().skip(file).step_by(files).collect());
+                assert_eq!(judge(dealt), Verdict::Sound, "{choices} in {files}");
+            }
+        }
+        let [first, second, common] = [1, 2, 3].map(|seed| sorted(lane(seed, 5000, 1 << 40)));
+        assert_eq!(judge([[first, common.clone()].concat(), [second, common].concat()]), Verdict::Shared([0, 1]));
+        for own in [300, 1500, 5000, 8000] {
+            let (common, own) = (lane(1, 5000, 200_000), [2, 3].map(|seed| lane(seed, own, 200_000)));
+            let joined = |own: Lane| [own, common.clone()].concat();
+            assert_eq!(judge(own.clone().map(joined).map(sorted)), Verdict::Shared([0, 1]));
+            assert_eq!(judge(own.map(without_duplicates).map(joined).map(shuffled)), Verdict::Shared([0, 1]));
         }
     }
 }
