@@ -28,6 +28,10 @@ An independent tester of the documented limits, a model, showed that what stays 
 
 **Tried, and undone.** A leader remembered the fresh nodes that it lost before there was a job, and began without them, taking them at their word on their inputs.
 But a lost process may have been interrupted so that its command can name more reads. A tester's job then counted 4,000 of 7,000 reads and exited with 0.
-So the job waits until that node is started again, or is said to be `--gone`.
 
-**Test.** `peers_that_have_come_since_one_was_lost_wait_for_it`. [The script](../../tests/known/hosts/host-lost-before-the-first-team-fails-a-stream-job.py) is expected to fail.
+**Fix, in part.** The same rule is back, in [`early_losses.rs`](../../crates/cluster/src/control/coordinator/early_losses.rs), with two conditions. A process that a signal ends tells the leader first, and is always waited for.
+One that dies without a word is waited for 30 s after the last host has come, or a third of the pause limit. If it comes later with other reads, it is refused, as it is if it dies just after the job has begun.
+
+**What is still open.** The job waits if the lost host was the leader, if too few are left that ran beside it for a second, as in a job of three, or if it is resumed.
+
+**Test.** `peers_begin_without_one_that_has_died_while_they_awaited_the_last`, `peers_that_have_come_since_one_was_lost_wait_for_it` and `a_peer_that_is_interrupted_before_the_job_has_begun_is_waited_for`.

@@ -82,6 +82,16 @@ impl Node {
         self.note_end().await;
     }
 
+    /// Tells the leader that this process ends on purpose, if there is no job yet. Its next command may name other reads, so
+    /// none must begin without it. [`Node::run`] must run meanwhile.
+    pub async fn withdraw_inputs(&self) {
+        let Follower { config, progress, .. } = &*self.follower;
+        if config.spec.own_inputs && progress.report().job.is_none() {
+            progress.ask_to_leave();
+            tokio::time::sleep(2 * heartbeat_interval(config.spec.peers.len())).await;
+        }
+    }
+
     /// Notes in the node's folder that this process ends, so that the folder may move to any host. Only the first call writes.
     ///
     /// It does nothing under a launcher, which knows by itself that the last run has ended.

@@ -75,3 +75,19 @@ fn after_a_power_cut_without_being_blamed_for_its_old_connections() {
     let faults = job.succeeds().job.faults;
     assert!(!faults[before..].iter().any(|fault| fault.what.contains(&blame)), "{faults:?}");
 }
+
+/// A node that had died without a word would be waited for only for a third of the pause limit.
+#[test]
+fn a_peer_that_is_interrupted_before_the_job_has_begun_is_waited_for() {
+    let mut job = Setup { pause_limit: 12, ..Setup::nodes(5) }.prepare();
+    (0..4).for_each(|node| job.start_node(node));
+    job.await_pause("nodes 4 have not joined");
+    let interrupted = (job.leader() + 1) % 4;
+    // The others count only once they have run beside it for a second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    job.node(interrupted).signal(rustix::process::Signal::INT);
+    job.await_pause(&format!("nodes {interrupted}"));
+    job.start_node(4);
+    let leader = job.leader();
+    job.node(leader).gives_up_saying(&[&format!("nodes {interrupted} have not joined")]);
+}

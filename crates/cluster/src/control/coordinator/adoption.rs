@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::early_losses;
 use super::roster::{Follower, Roster};
 use super::succession::{self, Lack, Rivals};
 use crate::config::FolderBeside;
@@ -478,7 +479,8 @@ fn shared_files(roster: &Roster) -> Option<&Vec<Arc<Declared>>> {
 fn inputs_of_absent(roster: &Roster) -> BTreeMap<usize, Vec<Arc<Declared>>> {
     let absent = roster.unheard_nodes();
     let shared = (roster.config.spec.own_inputs && !absent.is_empty()).then(|| shared_files(roster)).flatten();
-    absent.into_iter().filter_map(|node| Some((node, shared?.clone()))).collect()
+    let named = |node| early_losses::inputs_of(roster, node).filter(|_| roster.config.spec.own_inputs);
+    absent.into_iter().filter_map(|node| Some((node, shared.or_else(|| named(node))?.clone()))).collect()
 }
 
 /// The job with this id that has all that the nodes name, and that absent ones are taken to.

@@ -21,6 +21,7 @@ mod admission;
 mod adoption;
 mod blame;
 mod deadline;
+mod early_losses;
 mod events;
 mod holdups;
 mod inputs;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use thresh_report::Fault;
 
+use super::early_losses::{EarlyLosses, find_first_processes};
 use super::inputs::Inputs;
 use crate::config::{Config, FolderBeside};
 use crate::protocol::copies::Redundancy;
@@ -44,7 +45,10 @@ pub(super) struct Follower {
     foreign_version: Option<u64>,
     pub report: Report,
     /// When that report came, and when the one before it did.
-    reported: [Duration; 2],
+    pub reported: [Duration; 2],
+    pub arrived: Duration,
+    /// See [`find_first_processes`].
+    pub is_as_first: bool,
 }
 
 impl Follower {
@@ -98,6 +102,7 @@ pub(super) struct Roster {
     head_start: f64,
     pub state: Arc<JobState>,
     pub followers: BTreeMap<usize, Follower>,
+    pub early_losses: EarlyLosses,
     pub inputs: Inputs,
     /// The latest process of each node, by job, in any manifest that this leader has seen.
     processes: BTreeMap<u64, BTreeMap<usize, Process>>,
@@ -127,6 +132,7 @@ impl Roster {
             stalled,
             state,
             followers,
+            early_losses: EarlyLosses::default(),
             inputs,
             processes: BTreeMap::new(),
             vouchers: BTreeSet::new(),
@@ -200,8 +206,12 @@ impl Roster {
             foreign_version,
             report,
             reported,
+            arrived: self.now,
+            is_as_first: false,
         };
         self.followers.insert(node, follower);
+        self.early_losses.note_arrival(node);
+        find_first_processes(self);
         manifest
     }
 
@@ -329,7 +339,10 @@ impl Roster {
 
     /// Gives up a process that is dead, silent or refused.
     pub fn remove(&mut self, node: usize, why: &str) {
-        self.followers.remove(&node);
+        if let Some(lost) = self.followers.remove(&node).filter(|_| self.manifest().job == 0) {
+            self.early_losses.note_loss(node, lost);
+            find_first_processes(self);
+        }
         self.leave_out(node, why);
     }
 

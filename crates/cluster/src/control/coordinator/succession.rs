@@ -208,7 +208,9 @@ fn have_no_rival(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usi
         let has_met = |epoch| epoch > 0 && teams.keys().next() == Some(&epoch);
         let was_in_met_team = has_met(it.report.epoch)
             || latest.is_some_and(|latest| latest.incarnation == it.incarnation && has_met(latest.since));
-        it.report.job.map_or(it.hello.past == Past::None || was_in_met_team, |job| job == manifest.job)
+        it.report
+            .job
+            .map_or(it.hello.past == Past::None || it.is_as_first || was_in_met_team, |job| job == manifest.job)
             && !teams.keys().any(has_had_another)
     };
     let are_all_heard = is_no_process_elsewhere(roster, manifest) && unread_folders(roster, manifest).is_none();

@@ -78,6 +78,22 @@ pub fn peers_wait_for_a_leader_that_dies_before_their_first_team_has_met() -> Sc
     job
 }
 
+pub fn peers_begin_without_one_that_has_died_while_they_awaited_the_last() -> Script {
+    let hosts = pick(&[5, 9]);
+    let mut job = Script::of_peers(&Vec::from_iter(0..hosts));
+    job.start(0..hosts - 1);
+    job.wait(seconds(4));
+    job.kill([pick(&job.others(&[job.status().leader, hosts - 1]))]);
+    let delay = pick(&[0, 2, 20]);
+    job.wait(seconds(delay));
+    job.start([hosts - 1]);
+    // A loss that the leader has noticed by then is waited out.
+    job.wait(seconds(5));
+    assert!(delay < 20 || job.judge().teams().is_empty());
+    job.await_whole_team();
+    job
+}
+
 /// Their predecessors might have made a job with that one since it was heard.
 pub fn peers_that_have_come_since_one_was_lost_wait_for_it() -> Script {
     let mut job = Script::of_peers(&Vec::from_iter(0..9));

@@ -115,6 +115,7 @@ scenarios! {
     leaders::founding_survives_a_node_that_dies_at_any_moment: 150,
     leaders::peers_outlive_a_leader_that_dies_as_their_first_team_begins: 40,
     leaders::peers_wait_for_a_leader_that_dies_before_their_first_team_has_met: 8,
+    leaders::peers_begin_without_one_that_has_died_while_they_awaited_the_last: 16,
     leaders::peers_that_have_come_since_one_was_lost_wait_for_it: 4,
     leaders::a_seed_that_never_starts_is_replaced: 3,
     leaders::killed_leaders_are_succeeded_and_replaced: 3,
