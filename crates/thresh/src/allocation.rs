@@ -62,8 +62,11 @@ fn is_in_batch_script() -> bool {
 }
 
 /// Either may say so: the title of the daemon that has started the task, which some sites hide, or the cgroups, which some lack.
+/// From 26.05 on, Slurm does not name a cgroup by the number of its job.
 fn names_batch_step(job: u64, title: &str, cgroups: &str) -> bool {
-    title.contains(&format!("[{job}.batch")) || cgroups.contains(&format!("/job_{job}/step_batch"))
+    let of_job = cgroups.split_once("/step_batch").and_then(|(above, _)| above.rsplit('/').next());
+    let is_this_job = |name: &str| name.strip_prefix("job_").is_none_or(|number| number == job.to_string());
+    title.contains(&format!("[{job}.batch")) || of_job.is_some_and(is_this_job)
 }
 
 fn ask_for_mebibytes(patience: Duration) -> [Option<u64>; 2] {
@@ -164,6 +167,10 @@ mod tests {
         );
         assert!(!names_batch_step(12, "slurmstepd: [12.0]\0", &cgroup("step_0")));
         assert!(!names_batch_step(2, "slurmstepd: [12.batch]\0", &cgroup("step_batch")));
+        let unnumbered = |step: &str| cgroup(step).replace("job_12", "sEKNKTV3WPV500");
+        assert!(
+            names_batch_step(12, "", &unnumbered("step_batch")) && !names_batch_step(12, "", &unnumbered("step_0"))
+        );
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::exit::Transient;
 use crate::machine;
 use crate::memory::{self, AllocatorTuning};
 use crate::record::{Launcher, NodeDisk};
-use crate::termination::{Postponement, end_by};
+use crate::termination::{Postponement, await_time_limit, end_by};
 
 /// A job's pause begins only once its nodes have found a leader and have gathered. So the client of a node's pipes waits this
 /// much longer than the pause limit, and leaves it to the job to give up.
@@ -160,12 +160,14 @@ pub async fn run_on(
                 node.leave().await;
                 tracing::info!("node {node_id} leaves the job at SIGTERM, and keeps its state");
             }
+            node.withdraw_inputs().await;
             node.note_end().await;
             signal
         };
         let outcome = tokio::select! {
             outcome = node.run(|outcome| on_end(&node, outcome)) => outcome,
             signal = leave => end_by(signal),
+            () = await_time_limit() => Outcome::Failed("its time is up".to_owned()),
         };
         Ok((node, outcome))
     };

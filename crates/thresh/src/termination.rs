@@ -4,7 +4,7 @@
 //! The process still ends by that signal, and keeps its state. A second one of its kind ends it at once.
 
 use std::io::{self, BufRead, Read};
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
 
 use libc::{c_int, sighandler_t};
@@ -13,6 +13,26 @@ const POLL: Duration = Duration::from_millis(100);
 
 /// The first signal that has come, or 0.
 static PENDING: AtomicI32 = AtomicI32::new(0);
+
+static IS_TIME_UP: AtomicBool = AtomicBool::new(false);
+
+/// From now on, SIGUSR1 does not end the process, but says that its time is nearly up.
+pub fn expect_time_limit() {
+    extern "C" fn note(_: c_int) {
+        IS_TIME_UP.store(true, Relaxed);
+    }
+    set_handler(libc::SIGUSR1, note as extern "C" fn(c_int) as sighandler_t);
+}
+
+pub fn is_time_up() -> bool {
+    IS_TIME_UP.load(Relaxed)
+}
+
+pub async fn await_time_limit() {
+    while !is_time_up() {
+        tokio::time::sleep(POLL).await;
+    }
+}
 
 /// The signals take effect once this is dropped. It holds what each did before.
 pub struct Postponement(Vec<(c_int, sighandler_t)>);
@@ -109,6 +129,6 @@ fn is_ignored(signal: c_int) -> bool {
 }
 
 fn set_handler(signal: c_int, handler: sighandler_t) -> sighandler_t {
-    // SAFETY: the handlers are the process's earlier one, the default, and `note`, which does only what a handler may.
+    // SAFETY: the handlers are the process's earlier one, the default, and those named `note`, which do only what a handler may.
     unsafe { libc::signal(signal, handler) }
 }

@@ -138,6 +138,11 @@ impl Cleanup {
         }
     }
 
+    /// Removes a node's folder, all of whose work has been copied to another and synced. The caller holds the node's lock.
+    pub fn remove_original(&self, folder: &NodeDir) -> Result<()> {
+        folder.remove()
+    }
+
     fn tidy(&self, folder: &NodeDir, job: Option<u64>, outcome: &Outcome, end: Option<&End>) -> Result<()> {
         let Some(mut found) = Found::read(folder, &self.identity)? else { return Ok(()) };
         // Two jobs of `--peers` can have one folder, and a node that could not write still has its last job's.

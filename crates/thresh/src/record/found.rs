@@ -155,6 +155,7 @@ impl Found {
             std::mem::swap(&mut self.record, &mut other.record);
         }
         self.record.command = self.record.command.or(in_home);
+        self.record.has_moved_to_out |= other.record.has_moved_to_out;
         self.record.checksums.append(&mut other.record.checksums);
         self.folders.append(&mut other.folders);
         self.manifests.append(&mut other.manifests);

@@ -90,6 +90,9 @@ pub struct Record {
     /// The Slurm job that ran that command. By this the example script for Slurm knows that the saved reads are its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slurm_job: Option<String>,
+    /// Whether its tasks have moved their folders to `OUT/state` at a time limit. It goes on there, whatever `--state-dir` it has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_moved_to_out: bool,
 }
 
 /// Begins the last field of a record's text, which is a checksum of all before it. Earlier releases ignore it, and write none.
@@ -256,6 +259,7 @@ impl Identity {
             first_results: None,
             first_links: None,
             slurm_job: None,
+            has_moved_to_out: false,
         }
     }
 }

@@ -13,6 +13,7 @@ mod peer_list;
 mod rendezvous;
 mod spares;
 mod state_place;
+mod time_limit;
 
 use std::path::Path;
 use std::thread::JoinHandle;
@@ -27,18 +28,22 @@ use self::missed_job::MissedJob;
 use self::peer_list::{Claim, Current, Findings, Folder, Needs, Objection, PeerList, Place, Registration};
 use self::rendezvous::Rendezvous;
 pub use self::rendezvous::has_met_in;
+use self::time_limit::SavedWork;
 use crate::args::Job;
 use crate::exit::Transient;
 use crate::lock::{FolderLock, TIME_TO_DIE};
 use crate::node::{self, PlatformHook, StandaloneNode};
-use crate::record::{Attempt, Claims, Found, Launcher, Membership, NodeDisk, Refusal, Scope, Survey, upgrade};
+use crate::record::{
+    Attempt, Claims, Cleanup, Found, Launcher, Membership, NodeDisk, Placement, Refusal, Scope, Survey, upgrade,
+};
 use crate::resources::Resources;
 use crate::slurm_step::Step;
 use crate::state::{NodeDir, PEERS, STATE, StateDir};
-use crate::{allocation, end, inputs, machine, output};
+use crate::{allocation, end, inputs, machine, output, termination};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &'static Job, step: &Step, hook: PlatformHook) -> Result<()> {
+    termination::expect_time_limit();
     let missed = MissedJob::new(job, step);
     // Under `--force` it would wait for tasks that have ended. But a stream may be about to bring their next command other reads.
     let is_done =
@@ -110,7 +115,7 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
         config.forfeited = thresh_files::out::held(out)?;
     }
     if task.saves_in_out() {
-        (config.spill_dir, config.overflow_dir) = (state_place::scratch_root(), Some(state.path().to_owned()));
+        (config.spill_dir, config.overflow_dir) = (state_place::for_spills(job), Some(state.path().to_owned()));
     }
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
@@ -143,10 +148,15 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
         .saves_in_out()
         .then(|| Backups::begin(job, &shared, (&list, &step.node_name), &attempt, &mut disk, patience))
         .transpose()?;
+    let (folder, earlier_work) = (disk.folder.clone(), SavedWork::in_folder(&disk.folder));
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress };
     let mut end = node.run(attempt.pipes, hook)?;
+    let mut has_moved = false;
     if matches!(end.outcome, Outcome::Failed(_)) && missed.has_succeeded() {
         end.outcome = success_in(out);
+    } else if matches!(end.outcome, Outcome::Failed(_)) && termination::is_time_up() {
+        end.outcome = SavedWork::in_folder(&folder).outcome_since(&earlier_work);
+        has_moved = task.move_to_out(&folder, &attempt.placement, &cleanup);
     }
     [&shared, &home].into_iter().for_each(|it| cleanup.tidy_home(it, Some(&end.outcome)));
     cleanup.run(&state, &end.outcome, Some(&end));
@@ -155,6 +165,8 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
     drop((listing_lock, node_lock, locks));
     if cleanup.removes_state(&end.outcome) {
         [&state, &shared, &home].into_iter().for_each(StateDir::remove_if_unused);
+    } else if has_moved {
+        state.remove_if_unused();
     }
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
@@ -379,7 +391,17 @@ impl Task<'_> {
 
     /// Whether it has chosen a state folder in OUT by itself.
     fn saves_in_out(&self) -> bool {
-        self.job.cluster.state_dir.is_none() && self.state.path().starts_with(self.shared.path())
+        let is_in_out = |path: &Path| path.starts_with(self.shared.path());
+        is_in_out(self.state.path())
+            && (self.job.cluster.state_dir.is_none() || !is_in_out(&StateDir::path_of(self.job)))
+    }
+
+    /// Moves the folder of its node to `OUT/state`, if other hosts could not find it. Returns whether it has done so.
+    fn move_to_out(&self, folder: &NodeDir, placement: &Placement, cleanup: &Cleanup) -> bool {
+        let copy =
+            || time_limit::copy_into(self.shared, folder, placement).and_then(|()| cleanup.remove_original(folder));
+        let warn = |error: &anyhow::Error| tracing::warn!("{} stays where it is: {error:#}", folder.path().display());
+        time_limit::must_move(self.job, self.state, self.shared) && copy().inspect_err(warn).is_ok()
     }
 
     fn home(&self) -> Option<&str> {

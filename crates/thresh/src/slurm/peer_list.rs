@@ -185,8 +185,18 @@ impl PeerList {
         let claims = Vec::from_iter(claims);
         let verdict = earlier.map_or(Ok(false), |earlier| goes_on(all, &claims, earlier, needs));
         let resumed = earlier.filter(|_| verdict == Ok(true));
-        let loss = (resumed.is_none() && earlier.is_some_and(|it| it.has_streams))
-            .then(|| "the job starts afresh, so any reads that were submitted to it have to be sent again".to_owned());
+        let loss = earlier.filter(|_| resumed.is_none()).and_then(|earlier| {
+            if earlier.has_streams {
+                return Some(
+                    "the job starts afresh, so any reads that were submitted to it have to be sent again".to_owned(),
+                );
+            }
+            let hosts =
+                Vec::from_iter(BTreeSet::from_iter(earlier.disks.iter().map(|disk| host_of_disk(disk)))).join(",");
+            (claims.is_empty() && needs.has_begun_it && !needs.may_have_published).then(|| {
+                format!("the job starts afresh, since no task finds what it has saved in the scratch space of {hosts}")
+            })
+        });
 
         let mut claims = if resumed.is_some() { claims } else { Vec::new() };
         // A task that does not keep its folder's number may find an older folder of its host under the new one.

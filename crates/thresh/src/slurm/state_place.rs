@@ -60,7 +60,15 @@ pub fn choose(
         let is_in_scratch = if must_answer { look() } else { patience.wait_for(look).unwrap_or(Ok(false)) };
         if is_in_scratch? { private_folder(&scratch) } else { Ok(shared.clone()) }
     };
-    let state = if job.cluster.state_dir.is_some() { StateDir::of(job)? } else { unless_hung(job, by_default)? };
+    let named = || {
+        let named = StateDir::of(job)?;
+        let has_moved =
+            jobs_in(job, &identity, shared).is_ok_and(|all| all.iter().any(|it| it.record.has_moved_to_out));
+        // A move that has been cut short may have left the only copy of some reads behind.
+        let is_needed = || lacks_files && !jobs_in(job, &identity, &named).is_ok_and(|all| all.is_empty());
+        anyhow::Ok(if has_moved && !is_needed() { shared.clone() } else { named.clone() })
+    };
+    let state = unless_hung(job, || if job.cluster.state_dir.is_some() { named() } else { by_default() })?;
     // Whatever cannot be read is left for later checks to report.
     let jobs = unless_hung(job, || jobs_in(job, &identity, &state)).into_iter().flatten();
     // With more folders than tasks, the hosts probably share them.
@@ -103,8 +111,13 @@ pub fn digest(job: &Job, state: &StateDir, shared: &StateDir) -> u64 {
     }
 }
 
+/// Where a task spills that saves its reads in OUT.
+pub fn for_spills(job: &Job) -> PathBuf {
+    job.cluster.state_dir.as_ref().map_or_else(scratch_root, |_| StateDir::path_of(job))
+}
+
 /// The host's scratch space.
-pub fn scratch_root() -> PathBuf {
+fn scratch_root() -> PathBuf {
     std::env::var_os("SLURM_TMPDIR").map_or_else(std::env::temp_dir, PathBuf::from)
 }
 

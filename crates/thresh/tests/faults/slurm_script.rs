@@ -1,6 +1,7 @@
 //! The example script under a real Slurm, with hosts that die early, tasks that hang, and processes that outlive their allocation.
 
 use crate::harness::Slurm;
+use crate::rig::{Board, Event, Spot};
 
 const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/thresh.sbatch");
 const ASSEMBLY: &str = "-k 31 --min-count 2 --unitigs";
@@ -136,6 +137,76 @@ fn the_example_takes_a_run_id_of_the_users() {
     let slurm = start();
     submit(&slurm, 2, "--force --run-id flowcell7 reads.fq");
     assert_completes(&slurm);
+}
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_takes_a_job_through_three_allocations_on_other_hosts() {
+    for state_dir in ["", "--state-dir $TMPDIR/named"] {
+        let slurm = submit_on_rig(state_dir, Spot::COUNT);
+        let folder = slurm.path("");
+        for (next, hosts) in [(Some(Spot::SPELL), "n[3-4]"), (None, "n[1-2]")] {
+            reach_time_limit(&slurm);
+            slurm.await_output("squeue -h -o %T", |state| state == "PENDING");
+            assert_eq!(slurm.run("find scratch -name 'batches-*'; rm time-is-up events"), "");
+            Board(&folder).change(|script| script.holds = next.map(|spot| (0, spot)).into_iter().collect());
+            slurm.run(&format!("scontrol update JobId=1 ReqNodeList='{hosts}' StartTime=now+2"));
+        }
+        assert_completes(&slurm);
+        let phases = Vec::from_iter(Board(&folder).events().into_iter().filter_map(|(_, event)| match event {
+            Event::Entered(spot) => Some(spot.phase),
+            _ => None,
+        }));
+        assert!(phases.contains(&Spot::SPELL.phase) && !phases.contains(&Spot::COUNT.phase), "{phases:?}");
+        assert!(slurm.run("scontrol show job 1").contains(" Restarts=2 ") && !slurm.path("out/state").exists());
+        assert!(!slurm.log("out").contains("afresh") && !slurm.log("out").contains("attempt 2"));
+    }
+}
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_asks_for_no_further_allocation_after_one_that_has_finished_no_stage() {
+    let slurm = submit_on_rig("", Spot::COUNT);
+    reach_time_limit(&slurm);
+    slurm.await_output("squeue -h -o %T", |state| state == "PENDING");
+    slurm.run("rm time-is-up events; scontrol update JobId=1 StartTime=now+2");
+    reach_time_limit(&slurm);
+    slurm.await_output("scontrol show job 1", |job| job.contains("JobState=FAILED") && job.contains(" Restarts=1 "));
+    assert!(slurm.log("out").contains("resume it with a longer --time"));
+}
+
+/// Submits a default assembly on two hosts, whose first task is held at a spot. Its `squeue` says that the time to stop is a second away,
+/// as if the limit were raised again and again, until there is a file `time-is-up`.
+fn submit_on_rig(options: &str, spot: Spot) -> Slurm {
+    let slurm = Slurm::start();
+    slurm.run("thresh simulate -o reads --genome-size 50k; thresh reference -o reference reads/*.fq; mkdir bin");
+    let (thresh, squeue) = (slurm.run("command -v thresh"), slurm.run("command -v squeue"));
+    let on_rig = format!(
+        r#"[ $1 = assemble ] || exec {thresh} "$@"
+        args=$(printf ',"%s"' "$@" {options})
+        export THRESH_RIG='{{"board":"'$PWD'","node":'$SLURM_PROCID',"peers":[],"args":["thresh"'$args']}}'
+        exec {} --exact rig::node --ignored --nocapture"#,
+        std::env::current_exe().unwrap().display()
+    );
+    let clock = format!(
+        r#"[ "${{@: -1}}" = '%S %e' ] || exec {squeue} "$@"
+        [ -e time-is-up ] && echo 0 $(($(date +%s) + 55)) || echo 0 $(($(date +%s) + 61))"#
+    );
+    for (name, script) in [("thresh", on_rig), ("squeue", clock)] {
+        std::fs::write(slurm.path("wrapper"), format!("#!/bin/bash\n{script}\n")).unwrap();
+        slurm.run(&format!("install wrapper bin/{name}"));
+    }
+    Board(&slurm.path("")).change(|script| (script.holds, script.are_holds_work) = ([(0, spot)].into(), true));
+    slurm.run(&format!(
+        "PATH=$PWD/bin:$PATH THRESH_TIME_TO_STOP=60 sbatch -N 2 -w 'n[1-2]' -c 1 --mem=500M --output=out.log '{EXAMPLE}' out reads/*.fq"
+    ));
+    slurm
+}
+
+/// Waits until the task is held.
+fn reach_time_limit(slurm: &Slurm) {
+    slurm.await_output("cat events", |events| events.contains("Held"));
+    slurm.run("touch time-is-up");
 }
 
 /// The watchers end at once here, so their number may be another process's by the end of the script.
