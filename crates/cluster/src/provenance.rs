@@ -65,7 +65,7 @@ impl AssemblyVersion {
         match stamper(path) {
             Ok(stamp) => {
                 thresh_files::parts::ensure_not_displaced(path)?;
-                thresh_files::open_input(path).map(|_| Some((Self::File(stamp), vec![Some(path.to_owned())])))
+                thresh_reads::open_from_start(path).map(|_| Some((Self::File(stamp), vec![Some(path.to_owned())])))
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 Ok(thresh_files::parts::locate(path).map(|(crc32, paths)| (Self::Parts(crc32), paths)))
@@ -80,7 +80,8 @@ impl AssemblyVersion {
         path: &Path,
         mut on_block: impl FnMut() -> Result<(), E>,
     ) -> io::Result<Result<Self, E>> {
-        let (mut file, mut digest) = (BufReader::with_capacity(4 << 20, thresh_files::open_input(path)?), Xxh3::new());
+        let (mut file, mut digest) =
+            (BufReader::with_capacity(4 << 20, thresh_reads::open_from_start(path)?), Xxh3::new());
         while let block @ [_, ..] = file.fill_buf()? {
             digest.update(block);
             let bytes = block.len();

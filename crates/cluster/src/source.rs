@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -205,7 +204,8 @@ pub struct FileIdentity {
 impl FileIdentity {
     /// Gives `None` for a file without reads, since counting that twice changes nothing.
     pub fn of(path: &str, host: &str) -> Result<Option<Self>, InputError> {
-        let metadata = std::fs::metadata(path).map_err(|error| InputError::unreadable(path.as_ref(), error))?;
+        let sighting =
+            thresh_reads::look_at(path.as_ref()).map_err(|error| InputError::unreadable(path.as_ref(), error))?;
         let mut records = Vec::new();
         let read = for_each_record_digest(path, |name, letters| {
             records.push(hash_of(&(name, letters)));
@@ -216,7 +216,7 @@ impl FileIdentity {
             return Err(error);
         }
         let has_alignments = Input::open_alignments(path)?.is_some();
-        let (path, device_and_inode) = (path.to_owned(), (metadata.dev(), metadata.ino()));
+        let (path, device_and_inode) = (path.to_owned(), sighting.device_and_inode);
         Ok((!records.is_empty()).then(|| Self {
             path,
             start: hash_of(&records),

@@ -20,7 +20,9 @@ const INFLATED_BUFFER_BYTES: usize = 256 << 10;
 /// No more than this is inflated at first. Opening a file needs only its first letters, and must not depend on the rest.
 const FIRST_INFLATED_BYTES: usize = 4 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A kind of compression.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[allow(missing_docs)]
 pub enum Codec {
     Plain,
     Gzip,
@@ -30,7 +32,7 @@ pub enum Codec {
 }
 
 impl Codec {
-    pub fn detect(head: &[u8]) -> Self {
+    pub(crate) fn detect(head: &[u8]) -> Self {
         match head {
             [0x1f, 0x8b, ..] => Self::Gzip,
             // The second is a skippable frame, with which `pzstd` begins.
@@ -52,8 +54,13 @@ impl Codec {
         }
     }
 
+    /// Whether its files may be made of [frames](crate::frames).
+    pub(crate) fn has_frames(self) -> bool {
+        matches!(self, Self::Zstd | Self::Bzip2 | Self::Xz)
+    }
+
     /// Its name, which is also that of its command.
-    fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Plain => "plain",
             Self::Gzip => "gzip",
@@ -67,6 +74,11 @@ impl Codec {
 /// Takes it in lower case, and without its dot.
 pub fn is_ending_of_compression(ending: &str) -> bool {
     Codec::of_ending(ending) != Codec::Plain
+}
+
+/// Whether a file's name says that it is of bzip2, xz or zstd. Slices of those cost no more work than one reader has.
+pub fn is_named_like_frames(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(_, ending)| Codec::of_ending(&ending.to_ascii_lowercase()).has_frames())
 }
 
 /// Refuses a file without a byte if its name says that it is compressed. A compressor always writes some, so its download
@@ -105,7 +117,7 @@ fn xz_window_bytes(head: &[u8]) -> Option<u64> {
     (USUAL_ZSTD_WINDOW_BYTES.ilog2()..=LONGEST_ZSTD_WINDOW_BYTES.ilog2()).map(|log| 1 << log).find(is_enough)
 }
 
-fn xz_decoder(window_bytes: u64) -> Result<xz::Stream, xz::Error> {
+pub fn xz_decoder(window_bytes: u64) -> Result<xz::Stream, xz::Error> {
     const STATE_BYTES: u64 = 1 << 20;
     xz::Stream::new_stream_decoder(window_bytes + STATE_BYTES, xz::CONCATENATED)
 }
@@ -295,6 +307,11 @@ impl Text for Inflater<'_> {
     }
 }
 
+/// `pzstd` writes the size of each frame before it, in a skippable one.
+pub fn announces_zstd_frame(bytes: [u8; 12]) -> bool {
+    bytes.starts_with(&[0x50, 0x2a, 0x4d, 0x18, 4, 0, 0, 0])
+}
+
 /// Fails where a stream ends as its format allows, but as no compressor leaves it.
 struct WatchedEnd<R> {
     codec: Codec,
@@ -315,8 +332,7 @@ impl<R: Read> Read for WatchedEnd<R> {
         self.tail[..new].copy_from_slice(&buffer[count - new..count]);
         self.tail.rotate_left(new);
         match (count, self.codec, self.tail) {
-            // `pzstd` writes the size of each frame before it, in a skippable one.
-            (0, Codec::Zstd, [0x50, 0x2a, 0x4d, 0x18, 4, 0, 0, 0, ..]) => {
+            (0, Codec::Zstd, tail) if announces_zstd_frame(tail) => {
                 Err(io::Error::other("it announces a frame that does not follow"))
             }
             (0, Codec::Xz, [.., 0, 0, 0, 0]) => Err(io::Error::other(

@@ -50,7 +50,7 @@ pub fn fullest_batch(path: &Path, batch_size: u64, budget: &mut u64, on_progress
     const CHROMOSOME_LETTERS: u64 = 1 << 20;
     let (mut fullest, mut has_chromosome, mut end) = (0, false, 0);
     let mut measure = || -> Result<(), Cause> {
-        let (text, mut buffer) = (Decompressed::new(thresh_files::open_input(path)?)?, vec![0; WINDOW_BYTES]);
+        let (text, mut buffer) = (Decompressed::new(crate::open_from_start(path)?)?, vec![0; WINDOW_BYTES]);
         let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer))?;
         let (mut batch, mut in_batch, mut piece) = (0, 0, Vec::new());
         while !parser.is_at_end()?
@@ -97,7 +97,7 @@ pub fn for_each_spelt_batch<E: From<InputError>>(
     mut deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
 ) -> Result<(), E> {
     let in_file = |cause: Cause| cause.in_file(&path.display().to_string());
-    let text = thresh_files::open_input(path).map_err(Cause::from).and_then(Decompressed::new).map_err(in_file)?;
+    let text = crate::open_from_start(path).map_err(Cause::from).and_then(Decompressed::new).map_err(in_file)?;
     let mut buffer = vec![0; WINDOW_BYTES];
     let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer)).map_err(in_file)?;
     let (mut labels, mut builder, mut letters) = (Labels::default(), BatchBuilder::default(), Vec::new());

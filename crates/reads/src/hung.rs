@@ -20,6 +20,6 @@ pub fn is_hung(path: &Path) -> bool {
 }
 
 /// Like [`Path::metadata`], unless the file is [known to hang](set_hung).
-pub fn look_at(path: &Path) -> io::Result<Metadata> {
+pub(crate) fn metadata_of(path: &Path) -> io::Result<Metadata> {
     if is_hung(path) { Err(io::Error::new(ErrorKind::TimedOut, "it does not answer")) } else { path.metadata() }
 }

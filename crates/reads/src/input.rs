@@ -5,11 +5,10 @@
 //! certain to be found by the search of the batch that it belongs to. It follows by induction that if every batch can
 //! be made, the batches together have parsed each byte of the file once, exactly as one reader from the start would.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::{Arc, OnceLock};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -20,8 +19,9 @@ use crate::builder::BatchBuilder;
 use crate::compression::{COMPRESSED_BUFFER_BYTES, Codec, Decompressed, ensure_may_be_empty};
 use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, Damage, InputError};
+use crate::frames::{FrameSize, xz};
+use crate::object::{InOrder, Object};
 use crate::parse::{Format, Limit, Parser};
-use crate::prefetch::keep_ahead;
 use crate::read_ahead::{Mates, ReadAhead};
 use crate::window::{Text, Window, sized_buffer};
 
@@ -38,7 +38,7 @@ const READ_AHEAD_BYTES: usize = 4 << 20;
 #[derive(Debug)]
 pub struct Input {
     name: String,
-    file: File,
+    object: Arc<Object>,
     direct: Direct,
     size: u64,
     fingerprint: u64,
@@ -49,6 +49,8 @@ pub struct Input {
     is_wrapped: bool,
     /// If it has this, the fields about its text mean nothing.
     kind: Option<Kind>,
+    frame_size: OnceLock<Option<FrameSize>>,
+    xz_index: OnceLock<Option<xz::Index>>,
 }
 
 /// Memory that one thread reuses from batch to batch.
@@ -75,22 +77,19 @@ impl Input {
     }
 
     fn inspect(path: &Path, name: String) -> Result<Self, Cause> {
-        if !crate::look_at(path)?.is_file() {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file").into());
-        }
-        let file = thresh_files::open_to_read(path)?;
-        let size = file.metadata()?.len();
+        let object = Arc::new(Object::open(path)?);
+        let size = object.size();
         let mut sample = vec![0; size.min(FINGERPRINT_BYTES) as usize];
-        file.read_exact_at(&mut sample, 0)?;
+        object.read_exact_at(&mut sample, 0)?;
         let (codec, head_hash) = (Codec::detect(&sample), xxh3_64_with_seed(&sample, size));
         let (long_window_bytes, kind) = (crate::compression::long_window_of(&sample), Kind::detect(&sample));
-        file.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
+        object.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
-        let (direct, container_bases, is_wrapped) = Default::default();
+        let (direct, container_bases, is_wrapped, frame_size, xz_index) = Default::default();
         let format = Format::Fastq;
         let input = Self {
             name,
-            file,
+            object,
             direct,
             size,
             fingerprint,
@@ -100,9 +99,11 @@ impl Input {
             format,
             is_wrapped,
             kind,
+            frame_size,
+            xz_index,
         };
         if let Some(alignments) = kind {
-            let [long_window_bytes, container_bases] = alignments.inspect(&input.file, &sample)?;
+            let [long_window_bytes, container_bases] = alignments.inspect(&input.object, &sample)?;
             return Ok(Self { long_window_bytes, container_bases, ..input });
         } else if size == 0 {
             ensure_may_be_empty(&input.name)?;
@@ -110,7 +111,7 @@ impl Input {
             return Err(Cause::UnclosedBgzf);
         }
         let tail = (codec == Codec::Plain && !sample.ends_with(b"\n")).then(|| sample.clone());
-        let text = Decompressed::new(FromStart::new(&input.file))?;
+        let text = Decompressed::new(InOrder::new(input.object()))?;
         let parser = Parser::from_start(Window::new(text, 0, sized_buffer(&mut sample, size.min(SHORT_READ_BYTES))))?;
         let (format, is_wrapped) = (parser.format(), parser.begins_wrapped()?);
         if let Some(tail) = tail.filter(|_| format == Format::Fasta)
@@ -144,7 +145,7 @@ impl Input {
 
     /// Its bytes from the start.
     pub(crate) fn buffered(&self) -> impl BufRead + Send {
-        BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, FromStart::new(&self.file))
+        BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, InOrder::new(self.object()))
     }
 
     /// Fails if it is FASTQ.
@@ -174,7 +175,16 @@ impl Input {
 
     /// Whether it is a text that can be read in [slices](crate::slices).
     pub fn is_divisible(&self) -> bool {
-        matches!(self.codec, Codec::Plain | Codec::Gzip) && !self.is_wrapped && !self.has_alignments()
+        !self.is_wrapped && !self.has_alignments() && (!self.codec.has_frames() || self.frame_size().is_some())
+    }
+
+    /// See [`FrameSize::of`]. The first call may read some megabytes.
+    pub(crate) fn frame_size(&self) -> Option<FrameSize> {
+        *self.frame_size.get_or_init(|| FrameSize::of(self))
+    }
+
+    pub(crate) fn xz_index(&self) -> Option<&xz::Index> {
+        self.xz_index.get_or_init(|| xz::Index::of(&self.object)).as_ref()
     }
 
     /// The number of its batches, if it is plain and divisible. Only then can they be made one by one.
@@ -189,7 +199,7 @@ impl Input {
         } else if self.codec == Codec::Plain {
             return self.size;
         }
-        let (mut stream, mut buffer, mut text_bytes) = (FromStart::new(&self.file), Vec::new(), 0);
+        let (mut stream, mut buffer, mut text_bytes) = (InOrder::new(self.object()), Vec::new(), 0);
         let buffer = sized_buffer(&mut buffer, self.size);
         // Damage only cuts the sample short here. Reading the batches will report it.
         if let Ok(mut text) = Decompressed::new(&mut stream) {
@@ -232,8 +242,8 @@ impl Input {
         scratch: &mut Scratch,
         parse: impl FnOnce(&mut Parser<Section>, &mut BatchBuilder) -> Result<(), Cause>,
     ) -> Result<(), Cause> {
-        let mut direct =
-            self.direct.reader(&self.file, range.start..range.end.min(self.size), &mut scratch.aligned_buffer);
+        let in_file = range.start..range.end.min(self.size);
+        let mut direct = self.object.file().and_then(|it| self.direct.reader(it, in_file, &mut scratch.aligned_buffer));
         let buffer = sized_buffer(&mut scratch.buffer, self.size.min(range.end - range.start));
         let mut parser = if range.start == 0 {
             Parser::from_start(Window::new(self.section(range.end, direct.as_mut()), 0, buffer))?
@@ -251,28 +261,25 @@ impl Input {
 
     /// Reads the file from its start on a thread of its own, with direct I/O where that is faster.
     pub(crate) fn read_ahead(&self) -> ReadAhead {
-        let (file, size) = (self.file.try_clone(), self.size);
-        let (direct, aligned_buffer) = Default::default();
-        ReadAhead::start(
-            move || Ok(WholeFile { file: file?, size, offset: 0, direct, aligned_buffer }),
-            READ_AHEAD_BYTES,
-            Mates::new(std::time::Duration::MAX),
-        )
+        let (object, (offset, direct, aligned_buffer)) = (self.object.clone(), Default::default());
+        let whole = WholeFile { object, offset, direct, aligned_buffer };
+        ReadAhead::start(move || Ok(whole), READ_AHEAD_BYTES, Mates::new(std::time::Duration::MAX))
     }
 
     pub(crate) fn name(&self) -> &str {
         &self.name
     }
 
-    pub(crate) fn file(&self) -> &File {
-        &self.file
+    pub(crate) fn object(&self) -> &Object {
+        &self.object
     }
 
     pub(crate) fn format(&self) -> Format {
         self.format
     }
 
-    pub(crate) fn codec(&self) -> Codec {
+    /// How it is compressed. That of BAM and CRAM means nothing.
+    pub fn codec(&self) -> Codec {
         self.codec
     }
 }
@@ -307,7 +314,7 @@ impl Text for Section<'_, '_> {
             buffer[..count].copy_from_slice(&bytes[..count]);
             return Ok(count);
         }
-        match self.input.file.read_exact_at(&mut buffer[..count], offset) {
+        match self.input.object.read_exact_at(&mut buffer[..count], offset) {
             Ok(()) => Ok(count),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(Cause::Shrank(offset + count as u64)),
             Err(error) => Err(error.into()),
@@ -317,8 +324,7 @@ impl Text for Section<'_, '_> {
 
 /// A file that one thread reads from its start to its end.
 struct WholeFile {
-    file: File,
-    size: u64,
+    object: Arc<Object>,
     offset: u64,
     direct: Direct,
     aligned_buffer: AlignedBuffer,
@@ -326,32 +332,12 @@ struct WholeFile {
 
 impl Read for WholeFile {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut direct = self.direct.continued(&self.file, self.offset..self.size, &mut self.aligned_buffer);
+        let rest = self.offset..self.object.size();
+        let mut direct = self.object.file().and_then(|it| self.direct.continued(it, rest, &mut self.aligned_buffer));
         let count = match direct.as_mut().and_then(|direct| direct.read(self.offset)) {
             Some(mut bytes) => bytes.read(buffer)?,
-            None => FromStart { file: &self.file, offset: self.offset }.read(buffer)?,
+            None => InOrder::from(&*self.object, self.offset).read(buffer)?,
         };
-        self.offset += count as u64;
-        Ok(count)
-    }
-}
-
-/// Reads a file without moving the cursor that its other readers share.
-pub(crate) struct FromStart<'a> {
-    file: &'a File,
-    offset: u64,
-}
-
-impl<'a> FromStart<'a> {
-    pub fn new(file: &'a File) -> Self {
-        Self { file, offset: 0 }
-    }
-}
-
-impl Read for FromStart<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.file.read_at(buffer, self.offset)?;
-        keep_ahead(self.file, self.offset..self.offset + count as u64);
         self.offset += count as u64;
         Ok(count)
     }

@@ -1,10 +1,12 @@
 //! Finds the parts of a file of zstd or xz that may have been joined from several, each with a window of its own.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::iter::successors;
 use std::path::Path;
 
 use crate::compression::{Codec, long_window_of};
+use crate::frames::xz;
+use crate::frames::zstd::{self, Walk};
+use crate::object::Object;
 
 /// The memory that is needed to read a file of which any part was compressed with a long window, as by `zstd --long`. It is 0 for
 /// any other, and for one that cannot be read. zstd takes one short read for each block, and the search ends once `may_read` says no.
@@ -12,82 +14,31 @@ pub fn longest_window_bytes(path: &Path, may_read: &dyn Fn() -> bool) -> u64 {
     if !may_read() {
         return 0;
     }
-    let Some(size) = crate::look_at(path).ok().filter(|it| it.is_file()).map(|it| it.len()) else { return 0 };
-    let Ok(file) = thresh_files::open_input(path) else { return 0 };
-    let file = Joined { file, may_read };
-    let window_at = |start| long_window_of(&file.head_at(start));
-    let longest = match Codec::detect(&file.head_at(0)) {
-        Codec::Zstd => std::iter::successors(Some(0), |&start| file.end_of_zstd_frame(start)).map(window_at).max(),
-        Codec::Xz => {
-            std::iter::successors(Some(size), |&end| file.start_of_xz_stream(end)).chain([0]).map(window_at).max()
-        }
+    let Ok(object) = Object::open(path) else { return 0 };
+    let head_at = |offset| {
+        let mut head = vec![0; object.size().saturating_sub(offset).min(256) as usize];
+        object.read_exact_at(&mut head, offset).map_or(Vec::new(), |()| head)
+    };
+    let read = |offset, bytes: &mut [u8]| may_read().then(|| object.read_exact_at(bytes, offset).ok())?;
+    let word_at = |offset| Some([0; 4]).and_then(|mut it| read(offset, &mut it).map(|()| u32::from_le_bytes(it)));
+    let next_frame = |&start: &u64| match zstd::walk(start, usize::MAX, word_at)? {
+        Walk::End(end) => Some(end),
+        Walk::Within => None,
+    };
+    let earlier_stream = |&end: &u64| Some(xz::Stream::before(end, read)?.start);
+    let window_at = |start| long_window_of(&head_at(start));
+    let longest = match Codec::detect(&head_at(0)) {
+        Codec::Zstd => successors(Some(0), next_frame).map(window_at).max(),
+        Codec::Xz => successors(Some(object.size()), earlier_stream).chain([0]).map(window_at).max(),
         _ => None,
     };
     longest.unwrap_or(0)
 }
 
-struct Joined<'a> {
-    file: File,
-    may_read: &'a dyn Fn() -> bool,
-}
-
-impl Joined<'_> {
-    fn head_at(&self, offset: u64) -> Vec<u8> {
-        let mut head = [0; 256];
-        self.file.read_at(&mut head, offset).map_or(Vec::new(), |count| head[..count].to_vec())
-    }
-
-    fn bytes_at(&self, offset: u64, bytes: &mut [u8]) -> Option<()> {
-        (self.may_read)().then_some(())?;
-        self.file.read_exact_at(bytes, offset).ok()
-    }
-
-    fn word_at(&self, offset: u64) -> Option<u64> {
-        let mut bytes = [0; 4];
-        self.bytes_at(offset, &mut bytes).map(|()| u32::from_le_bytes(bytes).into())
-    }
-
-    fn end_of_zstd_frame(&self, start: u64) -> Option<u64> {
-        let flags = match self.word_at(start)? {
-            0x184d_2a50..=0x184d_2a5f => return Some(start + 8 + self.word_at(start + 4)?),
-            0xfd2f_b528 => self.word_at(start + 4)? as usize & 0xff,
-            _ => return None,
-        };
-        // The header goes on with the window, the dictionary and the size of the content, each of which may be absent.
-        let single_segment = flags as u64 >> 5 & 1;
-        let mut end = start + 6 - single_segment + [0, 1, 2, 4][flags & 3] + [single_segment, 2, 4, 8][flags >> 6];
-        loop {
-            let block = self.word_at(end - 1)? >> 8;
-            let (is_last, is_one_repeated_byte) = (block & 1 == 1, block >> 1 & 3 == 1);
-            end += 3 + if is_one_repeated_byte { 1 } else { block >> 3 };
-            if is_last {
-                let has_checksum = flags & 4 != 0;
-                return Some(end + 4 * u64::from(has_checksum));
-            }
-        }
-    }
-
-    /// A stream ends with an index and a footer. The index has a zero, the number of blocks, and the two sizes of each.
-    fn start_of_xz_stream(&self, mut end: u64) -> Option<u64> {
-        const HEADER_OR_FOOTER_BYTES: u64 = 12;
-        const MOST_INDEX_BYTES: u64 = 8 << 20;
-        while self.word_at(end.checked_sub(4)?)? == 0 {
-            end -= 4;
-        }
-        let footer = end.checked_sub(HEADER_OR_FOOTER_BYTES)?;
-        let index_bytes = Some(4 * (self.word_at(footer + 4)? + 1)).filter(|&it| it <= footer.min(MOST_INDEX_BYTES))?;
-        let mut index = vec![0; index_bytes as usize];
-        self.bytes_at(footer - index_bytes, &mut index)?;
-        let number = |digits: &[u8]| digits.iter().rfold(0, |high, digit| high << 7 | u64::from(digit & 0x7f));
-        let mut numbers = index.split_inclusive(|digit| digit & 0x80 == 0).map(number);
-        let blocks = numbers.nth(1)? as usize;
-        let mut sizes = numbers.step_by(2).take(blocks).chain([HEADER_OR_FOOTER_BYTES]);
-        sizes.try_fold(footer - index_bytes, |end, bytes| end.checked_sub(bytes.checked_next_multiple_of(4)?))
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
     #[test]

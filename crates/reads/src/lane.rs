@@ -68,7 +68,7 @@ fn links(path: &Path) -> impl Iterator<Item = PathBuf> {
 /// Whether a path can be read only once, or means something only to this process even if it leads to a regular file.
 pub fn is_pipe(path: &Path) -> io::Result<bool> {
     Ok(path == STANDARD_INPUT
-        || !crate::look_at(path)?.is_file()
+        || !crate::look_at(path)?.is_object
         || path.starts_with("/proc/self")
         || links(path).any(is_descriptor))
 }

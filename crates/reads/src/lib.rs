@@ -1,7 +1,7 @@
 //! Reads FASTQ and FASTA files into packed batches of reads. [`alignments`] does the same for BAM and CRAM.
 //!
 //! ```text
-//! file or pipe -> compression -> window -> parse -> builder -> Batch
+//! object or pipe -> compression -> window -> parse -> builder -> Batch
 //! ```
 //!
 //! A [`Lane`] is one file of single reads, one file of interleaved pairs, or two files of mates. For a batch size `B`
@@ -13,9 +13,10 @@
 //!
 //! Batches therefore depend only on the text and on `B`, and not on compression, on threads, or on who reads them.
 //! [`Lane::for_each_batch`] makes all batches of any lane in one process. [`Input::read_batch`] makes any one batch of
-//! an uncompressed file of single reads. [`slices`] lets many nodes share any plain or gzip file.
+//! an uncompressed file of single reads. [`slices`] lets many nodes share any plain or gzip file, and any of bzip2, xz or zstd
+//! that has several frames.
 //!
-//! The remaining modules are there for speed and change no batch: `direct` bypasses the page cache, `gzip` inflates on
+//! The remaining modules are there for speed and change no batch: `direct` bypasses the page cache, `gzip` and `frames` decode on
 //! several threads, and `fast_path` and `pack` parse with vector instructions.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -36,6 +37,7 @@ mod fasta;
 mod feeders;
 mod file_names;
 mod foreign;
+mod frames;
 mod glued;
 mod gzip;
 mod hung;
@@ -48,9 +50,11 @@ mod layout;
 mod limits;
 mod mates;
 mod names;
+mod object;
 mod open_inputs;
 mod pack;
 mod parse;
+mod piped;
 mod prefetch;
 mod quality;
 mod read;
@@ -72,13 +76,13 @@ mod writers;
 pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;
 pub use checksums::Checksums;
-pub use compression::{LONGEST_ZSTD_WINDOW_BYTES, is_ending_of_compression};
+pub use compression::{LONGEST_ZSTD_WINDOW_BYTES, is_ending_of_compression, is_named_like_frames};
 pub use error::{AlignmentError, Cause, Damage, InputError, MateError, Place};
 pub use fasta::{Labels, first_lengths, for_each_fasta_batch, for_each_spelt_batch, fullest_batch};
 pub use file_names::{is_named_like_orphans, mate_file_names, numbered_file_names};
 pub use glued::{Glued, JointSample};
 pub use gzip::PARALLEL_GZIP_THREADS;
-pub use hung::{is_hung, look_at, set_hung};
+pub use hung::{is_hung, set_hung};
 pub use index_reads::{LONGEST_INDEX, is_index};
 pub use input::{Input, Scratch};
 pub use joined::longest_window_bytes;
@@ -87,6 +91,7 @@ pub use lane::{
 };
 pub use limits::{limit_reading, limit_windows_of_pipes, set_scratch};
 pub use mates::FileStart;
+pub use object::{Object, Sighting, look_at, open_from_start};
 pub use open_inputs::OpenInputs;
 pub use parse::Reading;
 pub use quality::{LEAST_QUALITY, low_quality_tail};

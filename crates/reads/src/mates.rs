@@ -27,7 +27,7 @@ impl FileStart {
     /// Looks at so many reads at most, and at none after one that is too long for a mate.
     pub fn of(path: &Path, most: usize) -> Result<Self, InputError> {
         let (mut templates, mut shortest, mut longest) = (Vec::new(), u64::MAX, 0);
-        let file = thresh_files::open_input(path).map_err(|error| InputError::unreadable(path, error))?;
+        let file = crate::open_from_start(path).map_err(|error| InputError::unreadable(path, error))?;
         let end = for_each_in_sink(&path.display().to_string(), file, |name, Length(length)| {
             templates.push(Template::of(name.as_bytes()).hash());
             (shortest, longest) = (shortest.min(*length), longest.max(std::mem::take(length)));

@@ -4,24 +4,20 @@ use std::thread::Scope;
 
 use crate::compression::{Codec, Decompressed};
 use crate::error::{Cause, InputError};
-use crate::gzip::ParallelGzip;
+use crate::gzip::ParallelText;
 use crate::input::Input;
-use crate::stamp::Stamp;
-use crate::stream_file::ensure_unchanged;
 use crate::window::{Text, WINDOW_BYTES, Window};
 
 /// An open file that is uncompressed, or has passed its checksums.
 pub struct SoundFile {
     input: Input,
-    stamp: Stamp,
     threads: usize,
 }
 
 impl SoundFile {
-    /// Reads a file through if it is compressed. A large gzip file is inflated on up to so many threads, now and when it is read.
+    /// Reads a file through if it is compressed. A large one is decoded on up to so many threads, now and when it is read.
     pub fn new(input: Input, threads: usize) -> Result<Self, InputError> {
-        let metadata = input.file().metadata().map_err(|error| Cause::from(error).in_file(input.name()))?;
-        let file = Self { input, stamp: Stamp::from_metadata(metadata), threads };
+        let file = Self { input, threads };
         if file.input.codec() != Codec::Plain {
             file.read_through().map_err(|cause| cause.in_file(file.input.name()))?;
         }
@@ -45,20 +41,20 @@ impl SoundFile {
 
     /// Its text, if several threads are worth it. That gives no byte once the file has changed.
     pub(crate) fn parallel_text<'a>(&'a self, scope: &'a Scope<'a, '_>) -> Option<Box<dyn Text + Send + 'a>> {
-        let text = ParallelGzip::if_worthwhile(scope, &self.input, self.threads, &|| true)?;
+        let text = ParallelText::if_worthwhile(scope, &self.input, self.threads, &|| true)?;
         Some(Box::new(Unchanged { text, file: self }))
     }
 }
 
 struct Unchanged<'a> {
-    text: ParallelGzip<'a>,
+    text: ParallelText<'a>,
     file: &'a SoundFile,
 }
 
 impl Text for Unchanged<'_> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
         let read = self.text.read(offset, buffer);
-        ensure_unchanged(self.file.input.file(), self.file.stamp)?;
+        self.file.input.object().ensure_unchanged()?;
         read
     }
 }

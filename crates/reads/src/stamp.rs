@@ -32,7 +32,7 @@ impl Stamp {
 
     /// Looks at the file that a path leads to now.
     pub fn of(path: &Path) -> io::Result<Self> {
-        let cached = crate::look_at(path)?;
+        let cached = crate::hung::metadata_of(path)?;
         // NFS asks its server only when a file is opened. Opening a pipe would disturb its writer.
         let opened = cached.is_file().then(|| thresh_files::open_to_read(path).ok()).flatten();
         opened.map_or(Ok(cached), |file| file.metadata()).inspect(await_next_tick).map(Self::from_metadata)
@@ -42,7 +42,8 @@ impl Stamp {
     pub fn may_hide_edit(path: &Path) -> bool {
         let has_one_time =
             |it: Metadata| it.is_file() && (it.ctime(), it.ctime_nsec()) == (it.mtime(), it.mtime_nsec());
-        crate::look_at(path).is_ok_and(has_one_time) && Mount::at(path).is_some_and(|it| it.may_lack_time_of_change())
+        crate::hung::metadata_of(path).is_ok_and(has_one_time)
+            && Mount::at(path).is_some_and(|it| it.may_lack_time_of_change())
     }
 
     pub(crate) fn from_metadata(it: Metadata) -> Self {

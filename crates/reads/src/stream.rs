@@ -18,10 +18,11 @@ use crate::batch::Batch;
 use crate::compression::{Decompressed, ensure_may_be_empty};
 use crate::cut::Cutter;
 use crate::error::{Cause, InputError};
-use crate::gzip::{PARALLEL_GZIP_THREADS, ParallelGzip, SLICE_BYTES};
+use crate::gzip::{PARALLEL_GZIP_THREADS, ParallelText, SLICE_BYTES};
 use crate::input::{Input, Scratch};
 use crate::lane::{Lane, Stream, are_regular_files, open_file};
 use crate::parse::{Parser, Reading, Sink};
+use crate::piped::Piped;
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 use crate::workers::share;
 
@@ -39,6 +40,7 @@ impl<P: AsRef<Path>> Lane<P> {
     ///
     /// A thread needs about 3 MB at the default batch size. With four threads for each file, gzip is inflated in
     /// parallel, which takes twice the CPU time and about 17 MB a thread. Many lanes are better read side by side.
+    /// With two, so are bzip2, and xz and zstd of several frames, which takes no more CPU time.
     ///
     /// If a gzip file then proves damaged or unusual, one thread inflates it again from its start, and no batch comes
     /// until that thread has caught up. `on_rereading` is called for every 8 MiB of text meanwhile, so that the caller
@@ -68,12 +70,14 @@ impl<P: AsRef<Path>> Lane<P> {
         std::thread::scope(|scope| {
             let mut has_workers = false;
             let texts = inputs.as_ref().try_map(|input| {
-                let parallel = ParallelGzip::if_worthwhile(scope, input, threads_per_file, &on_rereading);
+                let parallel = ParallelText::if_worthwhile(scope, input, threads_per_file, &on_rereading);
                 let text: Box<dyn Text + Send> = if let Some(text) = parallel {
                     has_workers = true;
                     Box::new(text)
                 } else if input.is_compressed() && threads_per_file >= 2 && input.size() >= 3 * SLICE_BYTES {
-                    Box::new(Decompressed::of_buffered(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
+                    let text = Decompressed::of_buffered(input.read_ahead()).map_err(|it| it.in_file(input.name()))?;
+                    // gzip is parsed where it was inflated.
+                    if input.is_gzip() { Box::new(text) } else { Box::new(Piped::spawn(scope, text)) }
                 } else {
                     Box::new(Decompressed::of_buffered(input.buffered()).map_err(|it| it.in_file(input.name()))?)
                 };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use thresh_reads::slices::{Packing, Position, SliceFailure, SliceSummary};
+use thresh_reads::slices::{Codec, Packing, Position, SliceFailure, SliceSummary};
 use thresh_reads::{Cause, InputError, Lane, MateError};
 
 use crate::task::{Outcome, Task};
@@ -18,7 +18,9 @@ const CHUNKS_PER_BATCH: u64 = 8;
 /// One of a lane's files.
 pub(crate) struct FileState {
     pub size: u64,
-    pub is_gzip: bool,
+    pub codec: Codec,
+    /// See [`Input::frame_bytes`](thresh_reads::Input::frame_bytes). It is `None` for gzip.
+    pub frame_bytes: Option<u64>,
     /// The end of the slices that have been read and checked.
     pub position: Position,
     /// The end of the slices that have been planned, which is up to one superstep further on.
@@ -59,8 +61,8 @@ impl<'a> LaneState<'a> {
         self.outcome.is_none()
     }
 
-    pub fn has_gzip(&self) -> bool {
-        self.files.iter().any(|file| file.is_gzip)
+    pub fn has_compression(&self) -> bool {
+        self.files.iter().any(|file| file.is_compressed())
     }
 
     pub fn packing(&self, file: usize) -> Packing {
@@ -89,7 +91,8 @@ impl<'a> LaneState<'a> {
                     SliceFailure::CutOff => "the file ends in the middle of a member",
                     _ => "the text does not match its checksum",
                 };
-                let cause = Cause::Compression { codec: "gzip", offset: before.text_bytes, detail: detail.into() };
+                let codec = self.files[file].codec.name();
+                let cause = Cause::Compression { codec, offset: before.text_bytes, detail: detail.into() };
                 let file = self.task.files.files().nth(file).expect("the lane has this file").to_string();
                 self.outcome = Some(Outcome::Refused(InputError { file, cause }));
             }
@@ -106,7 +109,7 @@ impl<'a> LaneState<'a> {
             matches!(self.task.files, Lane::Interleaved(_)) && self.files[0].is_finished() && parsed % 2 == 1;
         let is_finished = count_error.is_none() && !ends_in_orphan && self.files.iter().all(FileState::is_finished);
         let awaits_comparison =
-            self.has_gzip() && (self.next_ordinal..).take(self.starts.len().saturating_sub(1)).any(is_held);
+            self.has_compression() && (self.next_ordinal..).take(self.starts.len().saturating_sub(1)).any(is_held);
         let is_finished = is_finished && !awaits_comparison;
         if is_finished && self.next_ordinal == 0 && self.starts.is_empty() {
             // An empty text has one batch too.
@@ -165,6 +168,10 @@ impl<'a> LaneState<'a> {
 }
 
 impl FileState {
+    pub fn is_compressed(&self) -> bool {
+        self.codec != Codec::Plain
+    }
+
     fn is_finished(&self) -> bool {
         self.position.file_offset == self.size
     }

@@ -6,7 +6,7 @@
 //!
 //! 1. Every thread that can see a file gets a *slice*, a range of its bytes (`plan`). Those of a slow node are shorter (`pace`).
 //! 2. Gzip slices are inflated without the text before them. A prefix scan over the team then gives each one that text
-//!    and its own place in the whole.
+//!    and its own place in the whole. Slices of bzip2, xz and zstd have whole frames, and go the same way.
 //! 3. Each slice is parsed into chunks of packed reads. All nodes learn how many records every slice has, so all can
 //!    number the records, check the CRCs, and tell which batches are now complete in both files (`lane`).
 //! 4. Each complete batch gets an owner, chosen so that all nodes save equally much. The chunks go to the owners, which

@@ -7,6 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
+use thresh_reads::slices::{Codec, whole_frames};
+
 use crate::lane::{FileState, LaneState};
 use crate::pace::Paces;
 
@@ -63,15 +65,16 @@ pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], paces: &Paces, un
         // Each rank divides its threads among the lanes that it can see, so that they all end at about the same time.
         let share: f64 =
             readers.iter().map(|&rank| threads[rank] as f64 * left as f64 / visible_text[rank] as f64).sum();
-        let worthwhile = (4 * left / unit_bytes) as usize;
+        let largest_frame = lane.files.iter().filter_map(FileState::frame_text_bytes).max();
+        let worthwhile = (4 * left / unit_bytes).min(largest_frame.map_or(u64::MAX, |it| 1 + left / it)) as usize;
         let mut per_file = ((share / files as f64).round() as usize).min(free_threads.min(worthwhile) / files).max(1);
-        let has_gzip = lane.has_gzip();
-        if per_file < FEWEST_SHARING_THREADS && has_gzip {
+        let has_compression = lane.has_compression();
+        if per_file < FEWEST_SHARING_THREADS && lane.files.iter().any(|it| it.codec == Codec::Gzip) {
             per_file = 1;
         }
         let mut ranks = take_threads(readers, &mut free, per_file * files, files);
-        let mut slice_unit_bytes = unit_bytes;
-        if !has_gzip {
+        let mut slice_unit_bytes = largest_frame.map_or(unit_bytes, |frame| whole_frames(unit_bytes, frame));
+        if !has_compression {
             // Plain slices can be of any size, so each thread reads a part of both files and has its own reads' mates.
             ranks = ranks.into_iter().flat_map(|rank| std::iter::repeat_n(rank, files)).collect();
             (per_file, slice_unit_bytes) = (per_file * files, unit_bytes.div_ceil(files as u64));
@@ -155,18 +158,22 @@ impl FileState {
 
     fn compression(&self) -> f64 {
         match self.position {
-            _ if !self.is_gzip => 1.0,
+            _ if !self.is_compressed() => 1.0,
             position if position.text_bytes == 0 => FIRST_COMPRESSION_GUESS,
             position => (position.text_bytes as f64 / position.file_offset as f64).max(1.0),
         }
     }
 
+    fn frame_text_bytes(&self) -> Option<u64> {
+        Some((self.frame_bytes? as f64 * self.compression()).ceil() as u64)
+    }
+
     /// Returns the units of text in a full slice, given its place among the file's `slices` in a superstep.
     fn units_in(&self, slice: usize, slices: usize) -> f64 {
-        match (self.is_gzip, slice) {
-            (true, 0) if slices <= MOST_SLICES_WITH_A_LARGER_FIRST => UNITS_INFLATED_ONCE,
-            (true, _) => 1.0,
-            (false, _) => UNITS_PLAIN,
+        match (self.codec, slice) {
+            (Codec::Gzip, 0) if slices <= MOST_SLICES_WITH_A_LARGER_FIRST => UNITS_INFLATED_ONCE,
+            (Codec::Plain, _) => UNITS_PLAIN,
+            _ => 1.0,
         }
     }
 }

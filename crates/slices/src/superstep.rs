@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thresh_exchange::{Interrupted, Message, Result, Team};
-use thresh_reads::slices::{Carry, Chunk, SliceFailure, SliceReader, SliceSummary};
+use thresh_reads::slices::{Carry, Chunk, Codec, SliceFailure, SliceReader, SliceSummary};
 use thresh_reads::{Cause, Input, InputError, OpenInputs};
 use tokio::time::Instant;
 
@@ -24,7 +24,7 @@ type FileId = (usize, usize);
 /// What this node alone has of a file.
 #[derive(Default)]
 struct LocalFile {
-    /// For gzip, the carry of all slices so far. It is up to date only on the rank that reads the next slice.
+    /// For a compressed file, the carry of all slices so far. It is up to date only on the rank that reads the next slice.
     carry: Option<Carry>,
     /// The chunks that this node has parsed and that a batch may still need, in order.
     chunks: Vec<NumberedChunk>,
@@ -43,7 +43,7 @@ pub(crate) struct Reading<'a> {
     lanes: Vec<LaneState<'a>>,
     local: Vec<[LocalFile; 2]>,
     inputs: OpenInputs,
-    /// For each gzip file, the rank that read its latest slice and so has its carry.
+    /// For each compressed file, the rank that read its latest slice and so has its carry.
     carry_holders: BTreeMap<FileId, usize>,
     /// The threads of each rank.
     threads: Vec<usize>,
@@ -73,7 +73,7 @@ impl<'a> Reading<'a> {
                 let input = inputs.get(path).map_err(|error| node.interrupt(lane, error, 0..0))?;
                 described.push((
                     (lane, file),
-                    (input.size(), input.is_gzip(), input.is_divisible(), input.has_alignments()),
+                    (input.size(), (input.codec(), input.frame_bytes()), input.is_divisible(), input.has_alignments()),
                 ));
             }
             node.ensure_unmodified(lane)?;
@@ -89,10 +89,10 @@ impl<'a> Reading<'a> {
             for (file, AccessPoint { position, carry }) in
                 points.into_iter().enumerate().take(task.files.files().count())
             {
-                let (size, is_gzip, is_divisible, _) = described[&(lane, file)];
+                let (size, (codec, frame_bytes), is_divisible, _) = described[&(lane, file)];
                 can_be_sliced &= is_divisible;
-                local[lane][file].carry = is_gzip.then(|| carry.unwrap_or_else(Carry::at_start));
-                files.push(FileState { size, is_gzip, position, planned: position.file_offset });
+                local[lane][file].carry = (codec != Codec::Plain).then(|| carry.unwrap_or_else(Carry::at_start));
+                files.push(FileState { size, codec, frame_bytes, position, planned: position.file_offset });
             }
             lanes.push(LaneState::new(task, files));
             lanes[lane].outcome = (!can_be_sliced).then_some(Outcome::NeedsOneReader { is_unexpected: false });
@@ -150,8 +150,8 @@ impl<'a> Reading<'a> {
         slices.iter().filter(|slice| slice.rank == self.team.rank()).collect()
     }
 
-    fn is_gzip(&self, slice: &Slice) -> bool {
-        self.lanes[slice.lane].files[slice.file].is_gzip
+    fn is_compressed(&self, slice: &Slice) -> bool {
+        self.lanes[slice.lane].files[slice.file].is_compressed()
     }
 
     fn path(&self, slice: &Slice) -> &str {
@@ -164,7 +164,7 @@ impl<'a> Reading<'a> {
 
     /// Uncompressed files are left out, because they are read past the page cache where that is faster.
     fn prefetch(&self, slices: &[Slice]) -> Result<()> {
-        for slice in self.own(slices).into_iter().filter(|slice| self.is_gzip(slice)) {
+        for slice in self.own(slices).into_iter().filter(|slice| self.is_compressed(slice)) {
             self.input(slice)?.prefetch(slice.range.clone());
         }
         Ok(())
@@ -182,7 +182,7 @@ impl<'a> Reading<'a> {
             self.node.interrupt(slice.lane, error, slice.range.clone())
         };
 
-        let to_inflate = own.iter().zip(&mut readers).filter(|(slice, _)| self.is_gzip(slice));
+        let to_inflate = own.iter().zip(&mut readers).filter(|(slice, _)| self.is_compressed(slice));
         let inflate = |(&slice, reader): (&&Slice, &mut SliceReader)| {
             let before = self.local[slice.lane][slice.file].carry.as_ref().filter(|_| slice.is_first);
             let carry = reader.inflate(&*self.input(slice)?, slice.range.clone(), before);
@@ -210,8 +210,8 @@ impl<'a> Reading<'a> {
         Ok(parsed)
     }
 
-    /// Takes the carries of this node's gzip slices. Returns the carry of all text before each of its slices, which is
-    /// `None` for an uncompressed one, and for each gzip file the carry up to the end of this node's last slice.
+    /// Takes the carries of this node's compressed slices. Returns the carry of all text before each of its slices, which is
+    /// `None` for an uncompressed one, and for each compressed file the carry up to the end of this node's last slice.
     #[allow(clippy::type_complexity, reason = "the comment explains both halves")]
     fn scan(
         &self,
@@ -221,10 +221,10 @@ impl<'a> Reading<'a> {
         // In the scan, `None` stands for slices of which one has failed.
         let then = |a: &Option<Carry>, b: &Option<Carry>| Some(a.as_ref()?.then(b.as_ref()?));
         let changes_rank =
-            |pair: &&[Slice]| !pair[1].is_first && pair[0].rank != pair[1].rank && self.is_gzip(&pair[1]);
+            |pair: &&[Slice]| !pair[1].is_first && pair[0].rank != pair[1].rank && self.is_compressed(&pair[1]);
         let shared: BTreeSet<FileId> = slices.windows(2).filter(changes_rank).map(|pair| pair[1].file_id()).collect();
         let (own, mut totals) = (self.own(slices), BTreeMap::new());
-        let inflated = own.iter().filter(|slice| self.is_gzip(slice)).zip(&carries);
+        let inflated = own.iter().filter(|slice| self.is_compressed(slice)).zip(&carries);
         for (slice, carry) in inflated.filter(|(slice, _)| shared.contains(&slice.file_id())) {
             let carry = carry.clone().ok();
             totals.entry(slice.file_id()).and_modify(|total| *total = then(total, &carry)).or_insert(carry);
@@ -233,10 +233,10 @@ impl<'a> Reading<'a> {
 
         let mut carries = carries.into_iter();
         let before = |slice: &Slice| {
-            if !self.is_gzip(slice) {
+            if !self.is_compressed(slice) {
                 return Ok(None);
             }
-            let carry = carries.next().expect("every gzip slice has been inflated");
+            let carry = carries.next().expect("every compressed slice has been inflated");
             let (before, after) = match slice.is_first {
                 // This slice was given the carry before it, and its own includes that.
                 true => (self.local[slice.lane][slice.file].carry.clone(), carry.clone().ok()),
@@ -275,7 +275,7 @@ impl<'a> Reading<'a> {
             }
             let position = lane.files[slice.file].position;
             lane.add_slice(slice.file, slice.rank, summary);
-            if lane.files[slice.file].is_gzip {
+            if lane.files[slice.file].is_compressed() {
                 self.carry_holders.insert(slice.file_id(), slice.rank);
             }
             if let Some(Parsed { before, outcome: Ok((_, chunks)) }) = own {
@@ -295,7 +295,7 @@ impl<'a> Reading<'a> {
             batches.extend(lane.take_complete(index, |ordinal| !self.node.is_missing(index, ordinal)));
         }
         batches
-            .extract_if(.., |it| !self.node.is_missing(it.lane, it.ordinal) && !self.lanes[it.lane].has_gzip())
+            .extract_if(.., |it| !self.node.is_missing(it.lane, it.ordinal) && !self.lanes[it.lane].has_compression())
             .for_each(|_| self.node.note_progress());
         let reads_in = |batch: &CompleteBatch| {
             (batch.records.end - batch.records.start) * self.lanes[batch.lane].files.len() as u64

@@ -46,6 +46,20 @@ fn gzip(random: &mut Rng, mut text: &[u8]) -> Vec<u8> {
     file
 }
 
+/// Streams of bzip2 or xz, or frames of zstd, of which there are at least two.
+fn frames(random: &mut Rng, text: &[u8]) -> Vec<u8> {
+    let codec = random.u8(..3);
+    let compress = |piece: &[u8]| match codec {
+        0 => {
+            let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+            encoder.write_all(piece).and_then(|()| encoder.finish())
+        }
+        1 => liblzma::encode_all(piece, 0),
+        _ => zstd::encode_all(piece, 1),
+    };
+    text.chunks(text.len() / random.usize(3..40)).flat_map(|piece| compress(piece).unwrap()).collect()
+}
+
 fn draw_texts(random: &mut Rng, records: usize) -> Lane<Vec<u8>> {
     let names = |mate| (0..records).map(move |number| format!("r{number}/{mate}"));
     match random.u8(..4) {
@@ -228,6 +242,27 @@ fn the_batches_are_those_of_one_reader_and_are_saved_evenly() {
         let reads = |batches: &Batches| batches.values().map(Batch::read_count).sum::<u64>();
         let most = reads(&expected) / job.nodes as u64 + expected.values().map(Batch::read_count).max().unwrap();
         assert!(run.saved_by_rank.iter().all(|saved| reads(saved) <= most), "seed {seed}");
+    }
+}
+
+#[test]
+fn files_of_frames_give_the_same_batches_beside_any_mates_and_after_a_fault() {
+    for seed in 0..24 {
+        let random = &mut Rng::with_seed(seed);
+        let mut is_first = true;
+        let contents = draw_texts(random, 1500).map(|text| match random.u8(..4) {
+            _ if std::mem::take(&mut is_first) => frames(random, &text),
+            0 => gzip(random, &text),
+            1 => text,
+            _ => frames(random, &text),
+        });
+        let job = Job::new(random, vec![contents]);
+        let (whole, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
+        assert!(whole.is_success() && whole.saved() == expected, "seed {seed}: {:?}", whole.outcomes);
+        let mut held = job.run(&Batches::new(), random.u64(..whole.slices)).saved();
+        let rest = job.run(&held, u64::MAX);
+        held.extend(rest.saved());
+        assert!(rest.is_success() && held == expected, "seed {seed}: {:?}", rest.outcomes);
     }
 }
 

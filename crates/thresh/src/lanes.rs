@@ -1,7 +1,6 @@
 //! Groups the files on the command line into lanes: pairs of files, interleaved files, and files of single reads.
 
 use std::collections::{BTreeSet, HashMap};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -21,7 +20,7 @@ pub fn absolute(given: &Path) -> std::io::Result<PathBuf> {
 /// Links and mounts can give one file many paths. A file that is gone is known only by its path.
 pub fn identity(path: &Path) -> Result<(u64, u64), PathBuf> {
     let _look = Look::at_input(path);
-    thresh_reads::look_at(path).map(|it| (it.dev(), it.ino())).map_err(|_| path.to_owned())
+    thresh_reads::look_at(path).map(|it| it.device_and_inode).map_err(|_| path.to_owned())
 }
 
 /// Makes the given paths [`absolute`], and refuses a file that comes twice.

@@ -1,6 +1,5 @@
 //! Decodes the records of BAM that start in the blocks that start in a range of the file.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 
@@ -10,6 +9,7 @@ use noodles_sam::alignment::record::data::field::Tag;
 use super::records::{Record, Records};
 use super::{Positioned, misfit, search};
 use crate::bgzf::{HEADER_BYTES, MOST_BLOCK_BYTES, block_bytes};
+use crate::object::Object;
 
 /// The empty block with which every writer ends the file.
 pub const END_MARK: &[u8] = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0\0\0\0\0\0\0\0\0";
@@ -19,7 +19,7 @@ const FIXED_BYTES: usize = 36;
 /// A search takes so many records in a row, or all up to the end of the file, for proof.
 const TELLING_RECORDS: usize = 4;
 
-type Blocks<'a> = bgzf::io::Reader<BufReader<Positioned<&'a File>>>;
+type Blocks<'a> = bgzf::io::Reader<BufReader<Positioned<&'a Object>>>;
 
 pub fn is_bam(head: &[u8]) -> bool {
     let mut magic = [0; 4];
@@ -34,7 +34,7 @@ pub struct Bam {
 
 impl Bam {
     /// Passes over the header. Nothing in its text matters, so it need not be valid.
-    pub fn open(file: &File) -> io::Result<Self> {
+    pub fn open(file: &Object) -> io::Result<Self> {
         let mut blocks = blocks_at(file, VirtualPosition::MIN)?;
         let mut skip_then_number = |bytes: u64| {
             let mut number = [0; 4];
@@ -55,7 +55,7 @@ impl Bam {
         self.first_record.compressed()
     }
 
-    pub fn read(&self, file: &File, range: Range<u64>, records: &mut Records) -> io::Result<()> {
+    pub fn read(&self, file: &Object, range: Range<u64>, records: &mut Records) -> io::Result<()> {
         const LETTERS: [[u8; 2]; 256] = {
             let (mut table, mut byte) = ([[0; 2]; 256], 0);
             while byte < 256 {
@@ -81,7 +81,7 @@ impl Bam {
     }
 
     /// Gives the reads in a range, their bases, and the bytes that they take.
-    pub fn count(&self, file: &File, range: Range<u64>) -> io::Result<[u64; 3]> {
+    pub fn count(&self, file: &Object, range: Range<u64>) -> io::Result<[u64; 3]> {
         let (mut reads, mut bases, bytes) = (0, 0, range.end - range.start);
         self.for_each_record(file, range, |record| {
             if Record::is_primary(record.flags()) {
@@ -94,7 +94,7 @@ impl Bam {
 
     fn for_each_record(
         &self,
-        file: &File,
+        file: &Object,
         range: Range<u64>,
         mut visit: impl FnMut(&noodles_bam::Record) -> io::Result<()>,
     ) -> io::Result<()> {
@@ -118,7 +118,7 @@ impl Bam {
     }
 
     /// Finds the first record that starts in a block that starts in `range`.
-    fn find_record(&self, file: &File, range: Range<u64>) -> io::Result<Option<VirtualPosition>> {
+    fn find_record(&self, file: &Object, range: Range<u64>) -> io::Result<Option<VirtualPosition>> {
         if range.start <= self.start() {
             return Ok((self.start() < range.end).then_some(self.first_record));
         }
@@ -156,7 +156,7 @@ impl Bam {
     }
 
     /// Whether what follows looks like records.
-    fn has_records(&self, file: &File, start: VirtualPosition) -> io::Result<bool> {
+    fn has_records(&self, file: &Object, start: VirtualPosition) -> io::Result<bool> {
         let (mut blocks, mut bytes) = (blocks_at(file, start)?, Vec::new());
         for record in 0..TELLING_RECORDS {
             bytes.clear();
@@ -200,7 +200,7 @@ fn is_record_length(bytes: u32) -> bool {
     (FIXED_BYTES as u32 - 4..64 << 20).contains(&bytes)
 }
 
-fn blocks_at(file: &File, start: VirtualPosition) -> io::Result<Blocks<'_>> {
+fn blocks_at(file: &Object, start: VirtualPosition) -> io::Result<Blocks<'_>> {
     let mut blocks = bgzf::io::Reader::new(Positioned::buffered(file, 0));
     blocks.seek(start)?;
     Ok(blocks)

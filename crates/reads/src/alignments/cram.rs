@@ -1,7 +1,6 @@
 //! Decodes the containers of CRAM that start in a range of the file.
 
 use std::cell::Cell;
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::num::NonZero;
 use std::ops::Range;
@@ -22,6 +21,7 @@ use super::reference::{Dictionary, PADDING, Reference, other_bases};
 use super::{Positioned, misfit, search};
 use crate::error::{AlignmentError, Cause};
 use crate::limits;
+use crate::object::Object;
 
 /// The container with which every writer ends the file.
 pub const END_MARK: &[u8] =
@@ -55,7 +55,7 @@ pub struct Cram {
 
 impl Cram {
     /// Reads the header. Little of its text matters, so the rest need not be valid.
-    pub fn open(file: &File) -> io::Result<Self> {
+    pub fn open(file: &Object) -> io::Result<Self> {
         let mut reader = noodles_cram::io::Reader::new(Positioned::buffered(file, 0));
         let version = reader.read_file_definition()?.version();
         if version.major() != 3 {
@@ -123,9 +123,9 @@ impl Cram {
         if self.dictionary.md5s.is_empty() { Ok(()) } else { self.reference.open(on_progress) }
     }
 
-    pub fn read(&self, file: &File, range: Range<u64>, records: &mut Records) -> io::Result<()> {
+    pub fn read(&self, file: &Object, range: Range<u64>, records: &mut Records) -> io::Result<()> {
         let Some(mut offset) = self.find_container(file, range.clone())? else { return Ok(()) };
-        let (mut next, size) = (header_at(file, offset)?, file.metadata()?.len());
+        let (mut next, size) = (header_at(file, offset)?, file.size());
         while offset < range.end {
             let (header, start) = (next.ok_or_else(misfit)?, offset);
             offset += header.bytes();
@@ -143,11 +143,11 @@ impl Cram {
     }
 
     /// Gives the records and the bases of the first container from an offset on, and its bytes.
-    pub fn count(&self, file: &File, start: u64) -> io::Result<[u64; 3]> {
+    pub fn count(&self, file: &Object, start: u64) -> io::Result<[u64; 3]> {
         first_header(file, start.max(self.first_container)).map(|it| [it.records, it.bases, it.bytes()])
     }
 
-    fn find_container(&self, file: &File, range: Range<u64>) -> io::Result<Option<u64>> {
+    fn find_container(&self, file: &Object, range: Range<u64>) -> io::Result<Option<u64>> {
         if range.start <= self.first_container {
             return Ok((self.first_container < range.end).then_some(self.first_container));
         }
@@ -288,7 +288,7 @@ impl Drop for Turn<'_> {
 }
 
 /// The header of the first container from an offset on.
-fn first_header(file: &File, start: u64) -> io::Result<Header> {
+fn first_header(file: &Object, start: u64) -> io::Result<Header> {
     let mut header = Header::default();
     search(file, start..u64::MAX, MOST_HEADER_BYTES, |_, bytes| {
         Ok(Header::parse(bytes).map(|it| header = it).is_some())
@@ -296,7 +296,7 @@ fn first_header(file: &File, start: u64) -> io::Result<Header> {
     Ok(header)
 }
 
-fn header_at(file: &File, offset: u64) -> io::Result<Option<Header>> {
+fn header_at(file: &Object, offset: u64) -> io::Result<Option<Header>> {
     let mut bytes = Vec::with_capacity(MOST_HEADER_BYTES as usize);
     Positioned::new(file, offset).take(MOST_HEADER_BYTES).read_to_end(&mut bytes)?;
     Ok(Header::parse(&bytes))

@@ -2,7 +2,6 @@
 //!
 //! A compressed file is unpacked into a scratch file. If the disk does not take that, it is decompressed up to each sequence that is wanted.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -15,6 +14,7 @@ use crate::compression::{Codec, Decompressed};
 use crate::error::Cause;
 use crate::input::Input;
 use crate::limits;
+use crate::object::{InOrder, Object};
 use crate::parse::{Format, Parser};
 use crate::window::{Text, WINDOW_BYTES, Window};
 
@@ -28,7 +28,7 @@ pub struct Fasta {
 }
 
 enum Seekable {
-    Plain(File),
+    Plain(Object),
     Compressed(Box<Mutex<Rewinding>>),
 }
 
@@ -45,7 +45,7 @@ impl Fasta {
             return Err(Cause::Unsupported { format: "no FASTA", remedy: "Give the FASTA file of the genome" });
         }
         let is_plain = input.codec() == Codec::Plain;
-        let text = match if is_plain { Some(input.file().try_clone()?) } else { unpack(&input, &mut pass)? } {
+        let text = match if is_plain { Some(Object::open(path)?) } else { unpack(&input, &mut pass)? } {
             Some(file) => Seekable::Plain(file),
             None => Seekable::Compressed(Box::new(Rewinding::open(path)?.into())),
         };
@@ -79,7 +79,7 @@ impl Fasta {
 }
 
 /// Gives `None` if the scratch file cannot be written.
-fn unpack(input: &Input, mut pass: impl FnMut(u64) -> io::Result<()>) -> Result<Option<File>, Cause> {
+fn unpack(input: &Input, mut pass: impl FnMut(u64) -> io::Result<()>) -> Result<Option<Object>, Cause> {
     let (mut text, mut offset, mut buffer) = (Decompressed::of_buffered(input.buffered())?, 0, vec![0; WINDOW_BYTES]);
     let mut scratch = limits::scratch_file();
     while let Ok(file) = &scratch
@@ -90,7 +90,10 @@ fn unpack(input: &Input, mut pass: impl FnMut(u64) -> io::Result<()>) -> Result<
         pass(offset)?;
     }
     let name = input.name();
-    Ok(scratch.inspect_err(|error| tracing::warn!("cannot unpack {name}: {error}; reading it in place is slower")).ok())
+    Ok(scratch
+        .and_then(Object::of_file)
+        .inspect_err(|error| tracing::warn!("cannot unpack {name}: {error}; reading it in place is slower"))
+        .ok())
 }
 
 impl Text for &Seekable {
@@ -113,7 +116,7 @@ struct Rewinding {
 
 impl Rewinding {
     fn open(path: &Path) -> Result<Self, Cause> {
-        let text = Decompressed::new(thresh_files::open_to_read(path)?)?;
+        let text = Decompressed::new(InOrder::new(Object::open(path)?))?;
         Ok(Self { path: path.to_owned(), text, recent: Vec::new(), end: 0 })
     }
 
@@ -137,7 +140,7 @@ impl Rewinding {
 /// Reads the index beside a FASTA file line by line, since a draft genome may have millions of sequences.
 fn offsets_in_index(fasta: &Path, dictionary: &Dictionary) -> Option<Vec<Option<u64>>> {
     let mut offsets = vec![None; dictionary.md5s.len()];
-    for line in BufReader::new(thresh_files::open_to_read(&fasta.with_added_extension("fai")).ok()?).split(b'\n') {
+    for line in BufReader::new(InOrder::new(Object::open(&fasta.with_added_extension("fai")).ok()?)).split(b'\n') {
         for entry in noodles_fasta::fai::io::Reader::new(&line.ok()?[..]).read_index().ok()?.as_ref() {
             if let Some(number) = dictionary.number_of(entry.name()) {
                 offsets[number] = Some(entry.position());

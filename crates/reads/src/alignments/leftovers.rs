@@ -17,6 +17,7 @@ use super::leftover::{HEADER_BYTES, Leftover, letters_after, sorted};
 use super::records::Records;
 use crate::batch::Batch;
 use crate::limits;
+use crate::object::Object;
 
 const RUN_BYTES: usize = 4 << 20;
 /// The memory that this takes: a run while it is sorted, or the buffers of all runs while they are read.
@@ -139,6 +140,7 @@ impl Leftovers {
         let range = self.end()..self.end() + last.len() as u64;
         let mut runs = vec![Run::new(Cursor::new(last), range)?];
         if let Some(file) = &self.file {
+            let file = Arc::new(Object::of_file(file.try_clone()?)?);
             let buffer_bytes = (2 * RUN_BYTES / self.ends.len()).clamp(256, 256 << 10);
             for (start, &end) in [0].iter().chain(&self.ends).copied().zip(&self.ends) {
                 let bytes = Positioned::new(file.clone(), start).take(end - start);

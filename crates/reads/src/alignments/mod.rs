@@ -23,10 +23,8 @@ mod leftovers;
 mod records;
 mod reference;
 
-use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -43,6 +41,7 @@ use crate::compression::{COMPRESSED_BUFFER_BYTES, Raw, RawError};
 use crate::error::{AlignmentError, Cause, InputError, MateError};
 use crate::input::Input;
 use crate::interleaved::are_too_few;
+use crate::object::Object;
 use crate::workers::{deliver_all_but_last, share};
 
 /// The reads of a file are estimated from so many places. That decides its spans, so saved batches depend on these.
@@ -64,7 +63,7 @@ impl Kind {
 
     /// Fails unless a file is whole, given its last bytes. Gives the memory that reading it needs besides that of the threads, and
     /// its [`Input::container_bases`].
-    pub fn inspect(self, file: &File, tail: &[u8]) -> Result<[u64; 2], Cause> {
+    pub fn inspect(self, file: &Object, tail: &[u8]) -> Result<[u64; 2], Cause> {
         let (decoder_bytes, container_bases, end_mark) = match self {
             Self::Bam => (0, 0, bam::END_MARK),
             Self::Cram => {
@@ -114,8 +113,8 @@ enum Decoder {
 impl Decoder {
     fn open(input: &Input) -> Result<Self, InputError> {
         let decoder = match kind_of(input) {
-            Kind::Bam => Bam::open(input.file()).map(Decoder::Bam),
-            Kind::Cram => Cram::open(input.file()).map(|cram| Decoder::Cram(cram.into())),
+            Kind::Bam => Bam::open(input.object()).map(Decoder::Bam),
+            Kind::Cram => Cram::open(input.object()).map(|cram| Decoder::Cram(cram.into())),
         };
         decoder.map_err(|error| explain(input, error, 0))
     }
@@ -129,7 +128,7 @@ impl Decoder {
     }
 
     fn estimate(&self, input: &Input) -> Result<[u64; 2], InputError> {
-        let (size, file) = (input.size(), input.file());
+        let (size, file) = (input.size(), input.object());
         let (step, mut sums) = (size.div_ceil(SAMPLED_PLACES), [0; 3]);
         for start in (0..size).step_by(step as usize) {
             let found = match self {
@@ -161,7 +160,7 @@ pub fn estimate(input: &Input) -> Result<[u64; 2], InputError> {
 pub(crate) fn digest_of_start(input: &Input) -> Result<Option<u64>, InputError> {
     let start = Decoder::open(input)?.start();
     let mut bytes = Vec::new();
-    let read = Positioned::new(input.file(), start).take(SAMPLED_BYTES).read_to_end(&mut bytes);
+    let read = Positioned::new(input.object(), start).take(SAMPLED_BYTES).read_to_end(&mut bytes);
     read.map_err(|error| explain(input, error, start))?;
     Ok((bytes.len() > cram::END_MARK.len()).then(|| xxh3_64(&bytes)))
 }
@@ -217,8 +216,8 @@ impl<'a> Alignments<'a> {
     pub fn read_span(&self, span: u64, leftovers: &Mutex<Leftovers>) -> Result<Batch, InputError> {
         let (range, mut records) = (self.range(span), Records::default());
         let read = match &self.decoder {
-            Decoder::Bam(bam) => bam.read(self.input.file(), range.clone(), &mut records),
-            Decoder::Cram(cram) => cram.read(self.input.file(), range.clone(), &mut records),
+            Decoder::Bam(bam) => bam.read(self.input.object(), range.clone(), &mut records),
+            Decoder::Cram(cram) => cram.read(self.input.object(), range.clone(), &mut records),
         };
         let in_file = |cause: Cause| cause.in_file(self.input.name());
         read.map_err(|error| explain(self.input, error, range.start))?;
@@ -289,7 +288,7 @@ struct Positioned<F> {
     offset: u64,
 }
 
-impl<F: std::borrow::Borrow<File>> Positioned<F> {
+impl<F: std::borrow::Borrow<Object>> Positioned<F> {
     fn new(file: F, offset: u64) -> Self {
         Self { file, offset }
     }
@@ -299,7 +298,7 @@ impl<F: std::borrow::Borrow<File>> Positioned<F> {
     }
 }
 
-impl<F: std::borrow::Borrow<File>> Read for Positioned<F> {
+impl<F: std::borrow::Borrow<Object>> Read for Positioned<F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = Raw::call(|| self.file.borrow().read_at(buffer, self.offset))?;
         self.offset += count as u64;
@@ -321,7 +320,7 @@ impl<F> Seek for Positioned<F> {
 /// Returns the first offset in a range of a file at which `is_start` holds. It is given the next `reach` bytes at least, unless
 /// the file ends.
 fn search(
-    file: &File,
+    file: &Object,
     range: Range<u64>,
     reach: u64,
     mut is_start: impl FnMut(u64, &[u8]) -> io::Result<bool>,

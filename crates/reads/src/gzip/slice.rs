@@ -8,20 +8,21 @@
 //! if all slices up to some point succeed, their text is that of a decoder that started at the beginning of the file.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use sirocco::Format;
 use sirocco::inflate::Decoder;
 
 use super::blocks::{self, Finder, PROOF_BYTES};
 use super::history::{self, HISTORY_BYTES, History};
+use crate::frames::{self, Output, Seal};
+use crate::input::Input;
+use crate::limits;
+use crate::object::Object;
 
 const GROWTH_BYTES: usize = 1 << 20;
 const SEARCH_STEP_BYTES: usize = 16 << 10;
-use crate::limits;
 
 /// Why a slice could not be inflated.
 #[derive(Debug)]
@@ -50,6 +51,8 @@ pub struct Piece {
     unread: Range<usize>,
     /// Where members end in the buffer, with the CRC and the size that their trailers give.
     trailers: VecDeque<(usize, [u32; 2])>,
+    /// What it adds to the CRCs of streams of bzip2.
+    pub seals: Vec<Seal>,
 }
 
 impl Piece {
@@ -131,16 +134,16 @@ impl Slicer {
     }
 
     /// Reads the slice for a range of the file, and makes it a deflate stream that lacks only its history.
-    pub fn load(&mut self, file: &File, file_bytes: u64, range: Range<u64>) -> Result<(), Failure> {
+    pub fn load(&mut self, file: &Object, range: Range<u64>) -> Result<(), Failure> {
         self.held = 0;
         self.compressed_offset = range.start;
         let length = (range.end - range.start) as usize;
-        self.read_up_to(file, file_bytes, length + SEARCH_STEP_BYTES + PROOF_BYTES)?;
+        self.read_up_to(file, length + SEARCH_STEP_BYTES + PROOF_BYTES)?;
         let start = match range.start {
             0 => Some(8 * (self.held - skip_header(&self.compressed[..self.held])?.len()) as u64),
-            _ => self.first_block(file, file_bytes, 0)?,
+            _ => self.first_block(file, 0)?,
         };
-        let stop = self.first_block(file, file_bytes, length)?;
+        let stop = self.first_block(file, length)?;
         self.compressed.truncate(self.held);
         self.ends_file = start.is_some() && stop.is_none();
         let start = match (start, stop) {
@@ -180,6 +183,7 @@ impl Slicer {
             None => inflate(&[second_block, lead_in, body], &mut self.second_text, 0)?.0,
         };
         piece.trailers.clear();
+        piece.seals.clear();
         let first_block = true_block.as_ref().unwrap_or(first_block);
         let (mut end, mut left) = inflate(&[first_block, lead_in, body], &mut piece.buffer, 0)?;
         // The input runs out after the lead-out or, at the end of the file, after a trailer.
@@ -196,6 +200,33 @@ impl Slicer {
         Ok(())
     }
 
+    /// Does the work of both [`Self::load`] and [`Self::inflate`] for a file of [`frames`]. Nothing is copied from the history there, so
+    /// the second pass has only that.
+    pub fn decode_frames(
+        &mut self,
+        input: &Input,
+        range: Range<u64>,
+        known: Option<&History>,
+        piece: &mut Piece,
+    ) -> Result<(), Failure> {
+        let begin = |text: &mut Vec<u8>, history: &mut dyn Iterator<Item = u8>| {
+            text.resize(text.len().max(HISTORY_BYTES), 0);
+            text.iter_mut().zip(history).for_each(|(byte, new)| *byte = new);
+        };
+        match known {
+            Some(history) => begin(&mut piece.buffer, &mut history.text()),
+            None => begin(&mut piece.buffer, &mut history::made_up(0)),
+        }
+        begin(&mut self.second_text, &mut history::made_up(1));
+        self.second_end = if known.is_some() { 0 } else { HISTORY_BYTES };
+        piece.trailers.clear();
+        piece.seals.clear();
+        let mut output = Output { buffer: &mut piece.buffer, end: HISTORY_BYTES, seals: &mut piece.seals };
+        frames::decode(input, range, &mut self.compressed, &mut output)?;
+        piece.unread = HISTORY_BYTES..output.end;
+        Ok(())
+    }
+
     /// Returns the last 32 KiB of the first pass, and as much of the same positions as the second pass has.
     pub fn tails<'a>(&'a self, piece: &'a Piece) -> [&'a [u8]; 2] {
         let start = piece.unread.end - HISTORY_BYTES;
@@ -209,9 +240,9 @@ impl Slicer {
 
     /// Returns the first bit of `compressed`, from byte `from` on, at which a block starts, or `None` if the file ends
     /// first. In that case all the rest of the file has been read.
-    fn first_block(&mut self, file: &File, file_bytes: u64, from: usize) -> Result<Option<u64>, Failure> {
+    fn first_block(&mut self, file: &Object, from: usize) -> Result<Option<u64>, Failure> {
         for at in (from..from + self.limits.search_bytes).step_by(SEARCH_STEP_BYTES) {
-            let end = self.read_up_to(file, file_bytes, at + SEARCH_STEP_BYTES + PROOF_BYTES)?;
+            let end = self.read_up_to(file, at + SEARCH_STEP_BYTES + PROOF_BYTES)?;
             if let Some(bit) = self.finder.first_block(&self.compressed[at..end], SEARCH_STEP_BYTES) {
                 return Ok(Some(8 * at as u64 + bit));
             } else if end <= at + SEARCH_STEP_BYTES {
@@ -222,8 +253,8 @@ impl Slicer {
     }
 
     /// Extends `compressed` to `length` bytes, or to the end of the file. Returns which of the two is less.
-    fn read_up_to(&mut self, file: &File, file_bytes: u64, length: usize) -> Result<usize, Failure> {
-        let (held, length) = (self.held, (file_bytes - self.compressed_offset).min(length as u64) as usize);
+    fn read_up_to(&mut self, file: &Object, length: usize) -> Result<usize, Failure> {
+        let (held, length) = (self.held, (file.size() - self.compressed_offset).min(length as u64) as usize);
         if held < length {
             self.compressed.resize(self.compressed.len().max(length), 0);
             self.held = length;

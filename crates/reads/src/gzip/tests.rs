@@ -51,7 +51,7 @@ fn in_parallel(content: &[u8], slice_bytes: u64, threads: usize) -> Option<(Vec<
     file.write_all(content).unwrap();
     let input = Input::open(file.path()).ok()?;
     std::thread::scope(|scope| {
-        let mut gzip = ParallelGzip::spawn(scope, &input, slice_bytes, threads, &|| true);
+        let mut gzip = ParallelText::spawn(scope, &input, slice_bytes, threads, &|| true);
         Some((read_all(&mut gzip).ok()?, gzip.serial.is_none()))
     })
 }
@@ -86,7 +86,7 @@ fn a_valid_header_amid_other_bytes_is_not_taken_for_a_block() {
 #[test]
 fn there_are_as_many_slices_as_have_room() {
     for (workers, file_bytes) in (1..9).flat_map(|workers| (10..400).map(move |bytes| (workers, bytes))) {
-        let slicing = Slicing { file_bytes, slice_bytes: 10, workers };
+        let slicing = Slicing { file_bytes, slice_bytes: 10, workers, is_gzip: true };
         assert_eq!(
             slicing.slices(),
             (0..).take_while(|&slice| slicing.offset(slice) + 10 <= file_bytes).count() as u64

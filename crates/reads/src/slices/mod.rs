@@ -1,14 +1,14 @@
-//! Reads any range of a plain or gzip file, so that many threads on many hosts can share one file.
+//! Reads any range of a plain file, of gzip, or of a file of [frames](crate::frames), so that many threads on many hosts can share one file.
 //!
 //! This module does the work on a single slice. The crate `thresh-slices` decides who reads which, and passes the
 //! results between nodes. A slice is read in two steps:
 //!
-//! 1. [`SliceReader::inflate`], for gzip only, gives the slice's [`Carry`]. Combining the carries of all earlier slices
+//! 1. [`SliceReader::inflate`], for compressed files only, gives the slice's [`Carry`]. Combining the carries of all earlier slices
 //!    gives the slice's place in the text, and the 32 KiB of text before it.
 //! 2. [`SliceReader::parse`] packs the slice's records into [`Chunk`]s, and gives a [`SliceSummary`]. Adding the
 //!    summaries to a [`Position`] in order checks that the slices fit together, and numbers their records.
 //!
-//! A record belongs to the slice in whose text it starts. In a gzip file, a slice has the text before it but not the
+//! A record belongs to the slice in whose text it starts. In a compressed file, a slice has the text before it but not the
 //! text after it, so the boundaries are moved back by an overlap that is longer than any short read's record.
 
 mod carry;
@@ -24,8 +24,9 @@ use self::position::Names;
 pub use self::position::{Position, SliceFailure, SliceSummary};
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
-use crate::compression::Codec;
+pub use crate::compression::Codec;
 use crate::error::Cause;
+pub use crate::frames::whole_frames;
 use crate::gzip::history::HISTORY_BYTES;
 use crate::gzip::slice::{Failure, Limits, Piece, Slicer};
 use crate::input::{Input, Scratch};
@@ -78,21 +79,29 @@ impl Input {
         self.codec() == Codec::Gzip
     }
 
+    /// About the bytes of each of its frames, if it has several.
+    pub fn frame_bytes(&self) -> Option<u64> {
+        self.frame_size().map(|it| it.bytes)
+    }
+
     /// Asks the operating system to start reading the slice for a range, and from now on no more than it is asked for.
     pub fn prefetch(&self, range: Range<u64>) {
-        crate::prefetch::prefetch_only(self.file(), range.start..range.end + BEYOND_SLICE_BYTES);
+        self.object().prefetch(range.start..range.end + BEYOND_SLICE_BYTES);
     }
 }
 
 impl SliceReader {
-    /// Inflates the slice for a range of a gzip file's bytes, and keeps its text for [`Self::parse`].
+    /// Inflates the slice for a range of a compressed file's bytes, and keeps its text for [`Self::parse`].
     ///
-    /// If the carry of all text `before` it is given, this takes half the time, and the result includes that carry.
+    /// If the carry of all text `before` it is given, gzip takes half the time, and the result includes that carry.
     pub fn inflate(&mut self, input: &Input, range: Range<u64>, before: Option<&Carry>) -> SliceResult<Carry> {
         let slicer = self.slicer.get_or_insert_with(|| Slicer::new(LIMITS));
         let history = before.map(Carry::history);
-        let loaded = slicer.load(input.file(), input.size(), range);
-        match loaded.and_then(|()| slicer.inflate(history.as_ref(), &mut self.piece)) {
+        let decoded = match input.is_gzip() {
+            true => slicer.load(input.object(), range).and_then(|()| slicer.inflate(history.as_ref(), &mut self.piece)),
+            false => slicer.decode_frames(input, range, history.as_ref(), &mut self.piece),
+        };
+        match decoded {
             Ok(()) => {
                 let text_bytes = (self.piece.end() - HISTORY_BYTES) as u64;
                 Ok(Ok(Carry::new(before.map_or(0, Carry::text_bytes) + text_bytes, slicer.tails(&self.piece))))
@@ -104,7 +113,7 @@ impl SliceReader {
         }
     }
 
-    /// Packs the records of the slice for a range of a file's bytes. For a gzip file, the slice must just have been
+    /// Packs the records of the slice for a range of a file's bytes. For a compressed file, the slice must just have been
     /// inflated, and `before` must be the carry of all text before it. For an uncompressed file `before` is `None`.
     pub fn parse(
         &mut self,
@@ -145,6 +154,7 @@ impl SliceReader {
         let range =
             text_start.saturating_sub(overlap)..if is_last { text_end } else { text_end.saturating_sub(overlap) };
         let mut slice = Packer::new(end, text_end, range.clone(), packing);
+        slice.summary.seals.clone_from(&self.piece.seals);
 
         let slicer = self.slicer.as_ref().expect("the slice has been inflated");
         self.piece.lend_buffer(|piece, buffer| {
@@ -190,6 +200,7 @@ impl Packer {
             records: 0,
             batch_starts: vec![0; batches as usize],
             checksums: None,
+            seals: Vec::new(),
             names: None,
         };
         Self { range, packing, summary, chunks: Vec::new() }

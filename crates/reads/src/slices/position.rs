@@ -9,15 +9,17 @@ use std::ops::Range;
 use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
 
+use crate::frames::Seal;
+
 /// Why a file cannot be read in slices beyond some point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SliceFailure {
     /// The file is damaged, or has very long records or an unusual compression. A reader that starts at the beginning
     /// of the file can tell which, and can read it unless it is damaged.
     Unusual,
-    /// The file ends in the middle of a gzip member.
+    /// The file ends in the middle of a member or a frame.
     CutOff,
-    /// The text of a gzip member does not match its CRC or its length.
+    /// The text of a member or a stream does not match its CRC or its length.
     WrongChecksum,
     /// A read of an interleaved file is not followed by its mate. The ordinals of later batches depend on all such reads
     /// before them, so only one reader can go on.
@@ -37,6 +39,7 @@ pub struct SliceSummary {
     /// For each batch that begins in this slice, the number of the slice's records that come before it.
     pub batch_starts: Vec<u64>,
     pub(super) checksums: Option<Checksums>,
+    pub(super) seals: Vec<Seal>,
     /// Only an interleaved file has these.
     pub(super) names: Option<Names>,
 }
@@ -113,6 +116,8 @@ pub struct Position {
     next_record: u64,
     /// The text so far of the current gzip member.
     member: Crc,
+    /// The same for a stream of bzip2.
+    stream_crc: u32,
     /// In an interleaved file, the hash of the latest name.
     last_name: u32,
 }
@@ -126,6 +131,7 @@ impl Position {
             }
             self.member = if head.is_some() { tail } else { self.member.then(tail) };
         }
+        self.stream_crc = Seal::follow(self.stream_crc, &slice.seals).ok_or(SliceFailure::WrongChecksum)?;
         let next_record = match &slice.spanned {
             Some(spanned) if spanned.start == self.next_record => spanned.end,
             None if self.next_record >= slice.parsed_to => self.next_record,

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use thresh_reads::PARALLEL_GZIP_THREADS;
+use thresh_reads::{PARALLEL_GZIP_THREADS, is_named_like_frames};
 
 use super::inventory::BatchInventory;
 use crate::source::{FileFacts, Source, SourceId};
@@ -107,10 +107,11 @@ impl Assignment {
         let small_bytes = text_bytes / members.threads.iter().sum::<usize>() as u64 / SMALL_FILES_PER_THREAD;
         let can_be_sliced = |file: &Readable| !unsliceable.contains(&file.source.id);
         // A member that reads alone has only one thread for each uncompressed file of mates, and after a fault it has
-        // to inflate a compressed file again from its start. Neither matters for one of many small files.
-        let needs_slices = |Readable { facts, inventory, .. }: &Readable| {
+        // to inflate a compressed file again from its start. Slices of frames are no more work than the whole. None of
+        // that matters for one of many small files.
+        let needs_slices = |Readable { source, facts, inventory, .. }: &Readable| {
             facts.batches.is_none()
-                && (!facts.is_compressed || !inventory.is_blank())
+                && (!facts.is_compressed || !inventory.is_blank() || is_named_like_frames(&source.declared.name))
                 && facts.likely_text_bytes > small_bytes
         };
         let (mut sliced, mut alone): (Vec<_>, Vec<_>) =

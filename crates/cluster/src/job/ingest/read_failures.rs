@@ -8,7 +8,6 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use parking_lot::Mutex;
 use thresh_reads::{InputError, Lane};
@@ -55,7 +54,7 @@ impl ReadFailures {
 
 /// Returns the number of bytes that the file has there.
 fn read_place(path: &str, offset: u64) -> io::Result<u64> {
-    let file = thresh_files::open_input(path)?;
-    let bytes = file.metadata()?.len().saturating_sub(offset).min(PLACE_BYTES);
+    let file = thresh_reads::Object::open(path.as_ref())?;
+    let bytes = file.size().saturating_sub(offset).min(PLACE_BYTES);
     file.read_exact_at(&mut vec![0; bytes as usize], offset).map(|()| bytes)
 }

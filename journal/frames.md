@@ -1,0 +1,25 @@
+# Dividing bzip2, xz and zstd
+
+**The problem.** One node read such a file, on one thread. One pair of bzip2 gave 9 to 17 Mbases a second, so the full job would have taken ten hours on any number of hosts.
+
+## The design
+
+A slice of [frames](../crates/reads/src/frames/mod.rs) is a slice of gzip that copies nothing from its history. It gets the same two made-up histories, and its second pass ends there. So carries, access points,
+the overlap of records and the ring of threads on one host all serve as they are, and a slice that has no frame passes the history on by itself.
+
+| Format | How a frame is found | What the library is given |
+|---|---|---|
+| bzip2 | By its mark of 48 bits, at any bit | A stream of that one block |
+| xz | By the index at the end of each stream | A stream of that one block, with an index of its own |
+| zstd | By its mark of 32 bits, and the headers of four blocks | All bytes up to the next slice's first frame |
+
+- **False marks.** 200 GB of bzip2 have one of each kind in 180 files. Five more bits are checked after a block's, and a stream's end must be followed by a header. The slice with a false mark fails, and one node then reads the file.
+- **The stream's CRC of bzip2.** Each block has its own, so I first meant to leave it out. But then slices would take a file that `bzip2 -t` and a pipe refuse.
+- **zstd's end of a slice.** To follow its own frames to the end would spare a reader the search. But a frame that the next reader does not recognise, as before garbage, would then be dropped in silence.
+- **The size of a slice** is a tenth of a frame under a whole number of frames. With exactly one frame's size, some slices of every superstep get two, and all others wait for those.
+- **Whether to slice** goes by the ending of the file's name, since the manifest does not say which compression a file has. A wrong name costs only speed.
+
+## What cannot be divided
+
+`zstd` writes one frame however many threads it has, and `xz -T1` one block. Their matches reach back megabytes, and xz's probabilities depend on all that came before, so the trick of gzip's two histories does not carry over.
+Each such file now has a thread that only decodes. `xz -9 -T0` has blocks of 192 MiB and a window of 64, for which a thread's share of the memory is not planned.
