@@ -32,6 +32,7 @@ mod duplicates;
 mod epochs;
 mod greeting;
 mod job;
+mod likeness;
 mod lookups;
 mod node;
 mod out;
@@ -57,6 +58,7 @@ pub use config::{Config, DiskRoom, FolderBeside, JobSpec, Keeping, Location, out
 pub use control::manifest::{SavedJob, reseed_manifest};
 pub use cores::CoreTimes;
 pub use duplicates::refuse_copies;
+pub use likeness::Likeness;
 pub use node::Node;
 pub use pairing::{Mates, Pairing};
 pub use pipe_checksums::PipeChecksums;

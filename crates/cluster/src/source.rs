@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use thresh_files::Whereabouts;
 use thresh_reads::{BatchBuilder, Input, InputError, Lane, Stamp, Stamper, for_each_record_digest};
 
+use crate::likeness::Likeness;
 use crate::pairing::{Mates, Pairing};
 
 /// FASTQ text is typically this many times the size of its compressed file.
@@ -123,10 +124,9 @@ pub struct FileFacts {
     pub(crate) container_bases: u64,
 }
 
-/// All else follows from these, by estimates that another release may make otherwise.
 impl PartialEq for FileFacts {
     fn eq(&self, other: &Self) -> bool {
-        (self.size, self.stamp, self.fingerprint) == (other.size, other.stamp, other.fingerprint)
+        self.likeness_to(other) == Likeness::Same
     }
 }
 
@@ -322,7 +322,7 @@ impl Declared {
     }
 
     /// Whether the command lines say the same of both.
-    pub(crate) fn is_named_like(&self, other: &Self) -> bool {
+    pub fn is_named_like(&self, other: &Self) -> bool {
         (&self.name, &self.pairing, self.batch_size) == (&other.name, &other.pairing, other.batch_size)
     }
 

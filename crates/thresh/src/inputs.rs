@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Pairing, SourceKind};
+use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Likeness, Pairing, SourceKind};
 
 use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
 use thresh_rules::warning::{Code, Warning};
@@ -316,12 +316,11 @@ pub fn ensure_any<T>(inputs: &[T]) -> Result<()> {
 pub fn are_same(earlier: &[Declared], inputs: &[Declared], ignores_stamps: bool) -> bool {
     let ignores_stamps = ignores_stamps || inputs.iter().any(|input| !matches!(input.kind, SourceKind::File(_)));
     // A file is still the same if another host sees it, or another kind of command names it.
-    let is_same = |old: &Declared, new: &Declared| {
-        let mut new = Declared { identities: old.identities.clone(), ignores_mates: old.ignores_mates, ..new.clone() };
-        if let (SourceKind::File(then), SourceKind::File(now), true) = (&old.kind, &mut new.kind, ignores_stamps) {
-            now.stamp = then.stamp;
-        }
-        *old == new || old.name == new.name && new.kind == SourceKind::AbsentFile
+    let is_same = |old: &Declared, new: &Declared| match new.kind.likeness_to(&old.kind) {
+        Likeness::Same => new.is_named_like(old),
+        Likeness::Touched => new.is_named_like(old) && ignores_stamps,
+        Likeness::Changed => false,
+        Likeness::Absent => true,
     };
     have_same_names(earlier, inputs)
         && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name && is_same(old, new)))

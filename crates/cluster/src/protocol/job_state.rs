@@ -15,6 +15,7 @@ use thresh_reads::{Reading, Stamp};
 use thresh_report::Fault;
 
 use super::view::View;
+use crate::likeness::Likeness;
 use crate::provenance::{AssemblyVersion, LaneDigest};
 use crate::source::{Declared, Source, SourceChecksum, SourceId, hash_of};
 
@@ -469,13 +470,18 @@ impl JobManifest {
             return Some(format!("{old} is {}", if is_mate { "now paired differently" } else { "no longer named" }));
         }
         let named: BTreeMap<_, _> = named().map(|old| (&old.declared.name, old)).collect();
+        let has_changed = |new: &Declared, old: &Source| match new.kind.likeness_to(&old.declared.kind) {
+            Likeness::Same | Likeness::Touched => false,
+            Likeness::Changed => true,
+            Likeness::Absent => old.is_stream(),
+        };
         inputs().find_map(|new| match named.get(&new.name) {
             None => Some(format!("`{}` was not among them", new.name)),
             Some(old) if new.pairing != old.declared.pairing => Some(format!("{old} is now paired differently")),
             Some(old) if !old.is_stream() && new.batch_size != old.declared.batch_size => {
                 Some(format!("{old} was saved with --batch-size {}", old.declared.batch_size))
             }
-            Some(old) if new.id(self.job).map_or(old.is_stream(), |id| id != old.id) => {
+            Some(old) if has_changed(new, old) => {
                 let may_be_mended = self.arguments.mending.admits(new, &old.declared, true);
                 let hint = " (if it has only been mended, mend every copy, move any other changed file away for one \
                             run, and resume with --use-saved-pipes)";

@@ -16,6 +16,7 @@ use super::roster::{Follower, Roster};
 use super::succession::{self, Lack, Rivals};
 use crate::config::FolderBeside;
 use crate::control::discovery::wait_for_silent_nodes;
+use crate::likeness::Likeness;
 use crate::protocol::job_state::{Command, JobManifest, Mending, Outcome};
 use crate::protocol::messages::{GATHERING, Hello, Phase};
 use crate::source::{Declared, Source, SourceKind, hash_of, list_numbers};
@@ -453,7 +454,7 @@ fn has_touched_file(roster: &Roster, manifest: &JobManifest) -> bool {
     let began_with = BTreeMap::from_iter(manifest.sources.iter().map(|source| (source.id, &source.declared.kind)));
     let is_touched = |input: &Arc<Declared>| {
         let then = input.id(manifest.job).and_then(|id| began_with.get(&id));
-        then.is_some_and(|&then| *then != roster.inputs.as_first_named(input).kind)
+        then.is_some_and(|&then| roster.inputs.as_first_named(input).kind.likeness_to(then) == Likeness::Touched)
     };
     roster.config.spec.own_inputs
         && roster.followers.iter().all(|(&node, it)| manifest.changed_input(node, &it.hello.inputs).is_none())
