@@ -32,4 +32,9 @@ A file in OUT would have needed a folder that the script must not make, and attr
 ## Tests
 
 `the_example_takes_a_job_through_three_allocations_on_other_hosts` has a real Slurm, but a `squeue` that lies about the time, since Slurm's least limit is a minute.
+
+One run had Slurm 22.05's own clock: 30 Mb at 40x on two hosts of one core, with `--time 1` and `THRESH_TIME_TO_STOP=44`, on other hosts each time and with the scratch space wiped.
+The first allocation ended while counting, and moved 606 MB in about a second. The second began with the scatter and ended after cleaning. The third began with the anchors, and gave the contigs of an undisturbed job.
+The script called `squeue` seven times in all. With 6 s less for each, the second allocation finished no stage, and the job failed with that reason. The round of counting and cleaning is one stage, and about half of a job.
+
 Slurm 26.05 was not at hand. That its cgroups are no longer called `job_N` is taken from a public report, and only a test of the text covers it.

@@ -9,6 +9,7 @@ It loses no saved read, and goes on with more memory. By the guide, a record of 
 
 **Why it is open.** Those lists could spill, but the store, the bindings and the inventories all use them, and every acknowledgement rests on those. That change was not tried.
 Batches that grow with their number would only move the limit, since each thread holds one, and would change what a stream's saved batches mean.
+Letting small batches grow to the usual size would make the script pass, and help no job of the default size. The free disk bounds a pipe, but lists for a terabyte of it would take 2 GB at every start.
 With the default `--batch-size`, the least memory of one node lists over 20 GB of text.
 
 **A giant record.** A batch holds whole reads, and each thread needs three bytes for each of its letters. In the least memory that refuses a record of over 10 Mb. Splitting it would need

@@ -17,6 +17,7 @@ const LEAST_PAIRS: u64 = 500;
 const AMPLE_READS: u64 = 5000;
 /// The read lengths and the median inserts of the lanes of one library differ by less than one part in so many.
 const ALIKE_PARTS: u64 = 10;
+const MOST_LANES_MEASURED_SINGLY: usize = 64;
 
 /// What has been measured of one lane, or of several that are alike.
 struct Measured<'a> {
@@ -84,6 +85,7 @@ impl<'a> Libraries<'a> {
                 None => libraries.push(lane),
             }
         }
+        libraries.iter_mut().for_each(Measured::measure);
         libraries.iter_mut().for_each(|library| library.lanes.sort_by_key(|lane| lane.place));
         libraries.sort_by_key(|library| (library.given_as(), library.lanes[0].place));
         for library in libraries {
@@ -146,6 +148,14 @@ impl Measured<'_> {
         self.lanes.extend(lane.lanes);
         self.lengths.merge(&lane.lengths);
         self.sample.merge(&lane.sample);
+        // One of thousands of lanes hardly moves its library.
+        if self.lanes.len() <= MOST_LANES_MEASURED_SINGLY || self.lanes.len().is_multiple_of(MOST_LANES_MEASURED_SINGLY)
+        {
+            self.measure();
+        }
+    }
+
+    fn measure(&mut self) {
         self.inserts = self.sample.inserts().ok();
     }
 

@@ -9,7 +9,7 @@ use crate::parse::Sink;
 use crate::stream::for_each_in_sink;
 
 /// The first reads of a regular file.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct FileStart {
     /// A hash of each one's name, which is the same for mates.
     pub templates: Vec<u64>,

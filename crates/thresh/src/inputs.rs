@@ -1,6 +1,6 @@
 //! Turns the paths on the command line into the inputs that a node declares to its job.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use thresh_rules::warning::{Code, Warning};
 use crate::args::{Assembly, Job};
 use crate::lanes::{identity, may_be_by_name, possible_mates};
 use crate::look::Look;
+use crate::many_files::look_at_each;
 use crate::pipe_memory::PipeMemory;
 use crate::termination::WatchedPipe;
 
@@ -203,7 +204,9 @@ fn declare_all(
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
     let mut inputs: Vec<_> = job.cluster.stream.iter().map(|name| stream(name.clone(), Pairing::SINGLE)).collect();
     let (mut pipes, is_only_input) = (Vec::new(), job.cluster.peers.is_none() && inputs.len() + lanes.len() == 1);
-    for (index, files) in lanes.into_iter().enumerate() {
+    // Each lane gives its input, and its pipe if it has one.
+    let declare_lane = |(index, files): &(usize, ReadFiles)| {
+        let (index, files) = (*index, files.clone());
         let names = files.as_ref().try_map(|path| {
             path.to_str()
                 .map(str::to_owned)
@@ -228,8 +231,7 @@ fn declare_all(
             }
         }
         if has_pipe {
-            inputs.push(stream(pipe.stream.clone(), pairing));
-            pipes.push(pipe);
+            Ok((stream(pipe.stream.clone(), pairing), Some(pipe)))
         } else if has_absent {
             // A lane is compared with its saved reads as a whole, so nothing would show that this half has changed.
             if let Some(mate) = pipe.files.files().find(|path| !is_gone(path)) {
@@ -241,13 +243,18 @@ fn declare_all(
                     mate.display()
                 );
             }
-            inputs.push(declared(name, pairing, SourceKind::AbsentFile));
+            Ok((declared(name, pairing, SourceKind::AbsentFile), None))
         } else {
             let kind = SourceKind::File(FileFacts::of(&names, batch_size, Stamp::of)?);
             let identities = names.files().filter_map(|path| FileIdentity::of(path, host).transpose());
             let identities = identities.collect::<Result<_, _>>()?;
-            inputs.push(Declared { identities, ..declared(name, pairing, kind) });
+            Ok((Declared { identities, ..declared(name, pairing, kind) }, None))
         }
+    };
+    for lane in look_at_each(&Vec::from_iter(lanes.into_iter().enumerate()), declare_lane) {
+        let (input, pipe) = lane?;
+        inputs.push(input);
+        pipes.extend(pipe);
     }
     let queue_bytes = PipeMemory::of(job, &inputs).queue_bytes;
     Ok((inputs, pipes.into_iter().map(|pipe| Pipe { queue_bytes, ..pipe }).collect()))
@@ -322,12 +329,17 @@ pub fn are_same(earlier: &[Declared], inputs: &[Declared], ignores_stamps: bool)
         Likeness::Changed => false,
         Likeness::Absent => true,
     };
-    have_same_names(earlier, inputs)
-        && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name && is_same(old, new)))
+    have_same_names(earlier, inputs) && has_namesakes(earlier, inputs, is_same)
 }
 
 /// Whether both name the same files and streams and pair them alike, whatever those hold.
 pub fn have_same_names(earlier: &[Declared], inputs: &[Declared]) -> bool {
-    earlier.len() == inputs.len()
-        && inputs.iter().all(|new| earlier.iter().any(|old| old.name == new.name && old.pairing == new.pairing))
+    earlier.len() == inputs.len() && has_namesakes(earlier, inputs, |old, new| old.pairing == new.pairing)
+}
+
+/// Whether each input has an earlier one of its name that it `fits`.
+fn has_namesakes(earlier: &[Declared], inputs: &[Declared], fits: impl Fn(&Declared, &Declared) -> bool) -> bool {
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    earlier.iter().for_each(|old| by_name.entry(&old.name).or_default().push(old));
+    inputs.iter().all(|new| by_name.get(&new.name).is_some_and(|all| all.iter().any(|old| fits(old, new))))
 }

@@ -1,16 +1,17 @@
 //! Groups the files on the command line into lanes: pairs of files, interleaved files, and files of single reads.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use thresh_reads::{
     FileStart, Input, LONGEST_INDEX, Lane, ReadFiles, STANDARD_INPUT, are_regular_files, is_named_like_orphans,
-    mate_file_names, numbered_file_names,
+    is_regular_file, mate_file_names, numbered_file_names,
 };
 use thresh_rules::library::GivenAs;
 
 use crate::look::Look;
+use crate::many_files::look_at_each;
 
 /// Makes a given path absolute, with `-` for standard input.
 pub fn absolute(given: &Path) -> std::io::Result<PathBuf> {
@@ -25,12 +26,14 @@ pub fn identity(path: &Path) -> Result<(u64, u64), PathBuf> {
 
 /// Makes the given paths [`absolute`], and refuses a file that comes twice.
 pub fn distinct_paths<'a>(given: impl IntoIterator<Item = &'a Path>) -> Result<Vec<PathBuf>> {
-    let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
-    for given in given {
-        let path = absolute(given)?;
-        let is_new = seen.insert(identity(&path));
-        ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());
-        paths.push(path);
+    let (given, mut seen) = (Vec::from_iter(given), BTreeSet::new());
+    let paths = given.iter().map(|it| absolute(it)).collect::<Result<Vec<_>, _>>()?;
+    for (given, identity) in given.iter().zip(look_at_each(&paths, |path| identity(path))) {
+        ensure!(
+            seen.insert(identity),
+            "{} is given twice, so its reads would count twice; name it once",
+            given.display()
+        );
     }
     Ok(paths)
 }
@@ -50,7 +53,7 @@ pub struct PairedByName {
 /// The result does not depend on the order of `paths`. A name may hold several such marks, as `S_1_R1.fq` does, so all
 /// files first try their likeliest mark, then the next, and so on.
 pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
-    let texts = paths.iter().filter(|path| !has_alignments(path));
+    let texts = paths.iter().zip(look_at_each(paths, |path| has_alignments(path))).filter(|it| !it.1).map(|it| it.0);
     let (mut unpaired, mut result) = (BTreeSet::from_iter(texts.cloned()), PairedByName::default());
     let (given, mut candidates) = (unpaired.clone(), Vec::new());
     for first in &unpaired {
@@ -58,17 +61,22 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
         candidates.extend(seconds.map(|(mark, second)| (mark, first.clone(), second)));
     }
     candidates.sort();
-    for (_, first, second) in candidates {
+    let mut starts_ahead = Starts::default();
+    for (index, (_, first, second)) in candidates.iter().cloned().enumerate() {
         if !unpaired.contains(&first) || !unpaired.contains(&second) {
             continue;
         }
+        if !starts_ahead.0.contains_key(&first) {
+            let open = candidates[index..].iter().filter(|it| unpaired.contains(&it.1) && unpaired.contains(&it.2));
+            starts_ahead = Starts::of(open.take(Starts::COUPLES).flat_map(|it| [&it.1, &it.2]));
+        }
         // The names inside a pipe, or inside a file that only other hosts have, cannot be looked at beforehand.
         // They are still checked when the lane is read.
-        if !are_regular_files([&*first, &second])? {
+        if !starts_ahead.are_regular([&*first, &second])? {
             result.pair([first, second], &mut unpaired);
             continue;
         }
-        let starts = [start_of(&first)?, start_of(&second)?];
+        let starts = [starts_ahead.get(&first)?, starts_ahead.get(&second)?];
         if !may_be_mates([&first, &second], starts.each_ref()) {
             continue;
         }
@@ -77,7 +85,7 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
             result.pair([first, second], &mut unpaired);
         } else if starts[0].shares_names(&starts[1]) {
             let run = numbered_file_names(&first).into_iter().find(|run| run[1] == second);
-            result.pair_within(&run.map_or(vec![first, second], Vec::from), &mut unpaired)?;
+            result.pair_within(&run.map_or(vec![first, second], Vec::from), &starts_ahead, &mut unpaired)?;
         } else {
             result.unrelated.push([first, second]);
         }
@@ -86,7 +94,7 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
     for run in Vec::from_iter(unpaired.iter().flat_map(|path| numbered_file_names(path))) {
         let given = run.iter().filter(|path| given.contains(*path));
         if given.clone().count() > 1 && given.clone().all(|path| unpaired.contains(path)) {
-            result.pair_within(&run, &mut unpaired)?;
+            result.pair_within(&run, &starts_ahead, &mut unpaired)?;
         }
     }
     result.unrelated.retain(|files| files.iter().all(|file| unpaired.contains(file)));
@@ -95,6 +103,32 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
         .lanes
         .extend(paths.iter().filter(|it| unpaired.contains(*it) || !given.contains(*it)).cloned().map(Lane::Single));
     Ok(result)
+}
+
+/// The starts of the files whose turn comes next. A pipe has none, and neither has a file that has failed, which is looked at again.
+#[derive(Default)]
+struct Starts(BTreeMap<PathBuf, Option<FileStart>>);
+
+impl Starts {
+    /// Those of so many couples take up to 8 MB.
+    const COUPLES: usize = 256;
+
+    fn of<'a>(paths: impl Iterator<Item = &'a PathBuf>) -> Self {
+        let look = |&path: &&PathBuf| (path.clone(), is_regular_file(path).then(|| start_of(path).ok()).flatten());
+        Self(look_at_each(&Vec::from_iter(paths), look).into_iter().collect())
+    }
+
+    fn known(&self, path: &Path) -> Option<&FileStart> {
+        self.0.get(path)?.as_ref()
+    }
+
+    fn are_regular<const N: usize>(&self, paths: [&Path; N]) -> Result<bool> {
+        Ok(are_regular_files(paths.into_iter().filter(|path| self.known(path).is_none()))?)
+    }
+
+    fn get(&self, path: &Path) -> Result<FileStart> {
+        self.known(path).cloned().map_or_else(|| start_of(path), Ok)
+    }
 }
 
 impl PairedByName {
@@ -106,13 +140,13 @@ impl PairedByName {
 
     /// Takes the paths that the reads of one run may have. Of the files that share names with the first, it sets the index
     /// reads aside and pairs the first two others.
-    fn pair_within(&mut self, run: &[PathBuf], unpaired: &mut BTreeSet<PathBuf>) -> Result<()> {
+    fn pair_within(&mut self, run: &[PathBuf], ahead: &Starts, unpaired: &mut BTreeSet<PathBuf>) -> Result<()> {
         let (mut files, mut starts) = (Vec::<PathBuf>::new(), Vec::<FileStart>::new());
         for path in run.iter().filter(|path| unpaired.contains(*path)) {
-            if !are_regular_files([path.as_path()])? {
+            if !ahead.are_regular([path.as_path()])? {
                 continue;
             }
-            let start = start_of(path)?;
+            let start = ahead.get(path)?;
             let belongs =
                 |first: &FileStart| first.shares_names(&start) && may_be_mates([&files[0], path], [first, &start]);
             if starts.first().is_none_or(belongs) {
@@ -195,9 +229,13 @@ pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<
     /// Every node looks at every file, of which there may be thousands.
     const RECORDS: usize = 200;
     let (mut first_holders, mut couples, mut interleaved) = (HashMap::new(), Vec::new(), Vec::new());
-    for path in BTreeSet::from_iter(singles) {
+    let look = |&path: &&'a Path| {
         let _look = Look::at_input(path);
-        let FileStart { templates: names, lengths: [_, longest] } = FileStart::of(path, RECORDS).unwrap_or_default();
+        (path, FileStart::of(path, RECORDS).unwrap_or_default())
+    };
+    let singles = Vec::from_iter(BTreeSet::from_iter(singles));
+    let starts = singles.chunks(2 * Starts::COUPLES).flat_map(|some| look_at_each(some, look));
+    for (path, FileStart { templates: names, lengths: [_, longest] }) in starts {
         if (1..=LONGEST_INDEX).contains(&longest) {
             continue;
         }
@@ -235,8 +273,10 @@ pub fn log(lanes: &[ReadFiles], pairs_nothing: bool, given_as: impl Fn(usize, &R
     let (ordinary, libraries): (Vec<_>, Vec<_>) =
         (0..lanes.len()).partition(|&lane| given_as(lane) == GivenAs::Ordinary);
     libraries.into_iter().for_each(|lane| tracing::info!("{} in {}", given_as(lane), lanes[lane]));
-    let (alignments, texts): (Vec<_>, Vec<_>) =
-        ordinary.into_iter().map(|lane| &lanes[lane]).partition(|lane| has_alignments(lane.first()));
+    let has_own_pairs =
+        |&lane: &usize| (&lanes[lane], lanes[lane].second().is_none() && has_alignments(lanes[lane].first()));
+    let (alignments, texts): (Vec<_>, Vec<_>) = look_at_each(&ordinary, has_own_pairs).into_iter().partition(|it| it.1);
+    let [alignments, texts] = [alignments, texts].map(|all| Vec::from_iter(all.into_iter().map(|(lane, _)| lane)));
     let (paired, single): (Vec<_>, Vec<_>) = texts.into_iter().partition(|lane| lane.has_pairs());
     for lane in paired.iter().take(MOST_NAMED) {
         tracing::info!("{} {lane}", if lane.second().is_some() { "paired" } else { "interleaved pairs in" });

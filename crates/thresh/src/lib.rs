@@ -33,6 +33,7 @@ mod lock;
 mod log;
 mod look;
 mod machine;
+mod many_files;
 mod memory;
 mod node;
 #[cfg(test)]

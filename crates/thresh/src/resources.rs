@@ -76,11 +76,10 @@ impl Resources {
 
     /// Each node needs decoders of its own, and those of CRAM may take gigabytes.
     fn default_nodes_for(&self, job: &Job) -> usize {
-        let files = job.assembly.paths().unwrap_or_default().into_iter().filter(|path| is_regular_file(path));
-        let windows = Vec::from_iter(files.filter_map(|path| {
+        let windows = crate::many_files::look_at_each(&job.assembly.paths().unwrap_or_default(), |path| {
             let _look = Look::at_input(path.as_ref());
-            Some(Input::open(path).ok()?.long_window_bytes())
-        }));
+            is_regular_file(path).then(|| Input::open(path).ok()).flatten().map_or(0, |it| it.long_window_bytes())
+        });
         let have_room = |&nodes: &usize| {
             let decoders = Workload::largest_windows(windows.iter().copied(), self.threads.div_ceil(nodes));
             self.memory / nodes as u64 >= decoders + LEAST_DEFAULT_NODE_MEMORY

@@ -35,15 +35,18 @@ pub(super) fn ranges(sizes: &Spectrum) -> Vec<RangeInclusive<i32>> {
 
 /// Divides the sizes at the valley of least density, if that leaves so many inserts on each side, and then divides each side.
 fn modes(rows: &[(u64, u64)], least: u64) -> Vec<&[(u64, u64)]> {
-    let mut below = vec![0];
-    rows.iter().for_each(|&(_, inserts)| below.push(below[below.len() - 1] + inserts));
     let row_of = |size: u64| rows.partition_point(|row| row.0 < size);
-    let density = |size: u64| below[row_of(size + HALF_WINDOW)] - below[row_of(size.saturating_sub(HALF_WINDOW))];
-    let densities = Vec::from_iter((0..rows.last().map_or(0, |row| row.0 + 1)).map(density));
+    let sizes = rows.last().map_or(0, |row| row.0 as usize + 1);
+    let mut shorter = vec![0; sizes + HALF_WINDOW as usize];
+    rows.iter().for_each(|&(size, inserts)| shorter[size as usize + 1] = inserts);
+    (1..shorter.len()).for_each(|size| shorter[size] += shorter[size - 1]);
+    let density =
+        |size: usize| shorter[size + HALF_WINDOW as usize] - shorter[size.saturating_sub(HALF_WINDOW as usize)];
+    let densities = Vec::from_iter((0..sizes).map(density));
     let is_valley = |&size: &usize| {
-        let ((left, right), shorter) = (densities.split_at(size), below[row_of(size as u64)]);
+        let (left, right) = densities.split_at(size);
         let rises = |side: &[u64]| side.iter().any(|&peak| peak > LEAST_DEPTH * densities[size]);
-        shorter.min(below[rows.len()] - shorter) >= least && rises(left) && rises(right)
+        shorter[size].min(shorter[sizes] - shorter[size]) >= least && rises(left) && rises(right)
     };
     match (0..densities.len()).filter(is_valley).min_by_key(|&size| densities[size]) {
         Some(size) => <[_; 2]>::from(rows.split_at(row_of(size as u64))).map(|side| modes(side, least)).concat(),

@@ -20,6 +20,7 @@ use super::results::Receipt;
 use super::{Cleanup, Found, Identity, Launcher, Placement, Record, Scope, Stage, links_to};
 use crate::args::Job;
 use crate::client::pipes::Pipes;
+use crate::many_files::look_at_each;
 use crate::resources::Resources;
 use crate::state::{STATE, StateDir, unless_hung};
 use crate::{inputs, output, setup};
@@ -98,7 +99,7 @@ impl<'a> Survey<'a> {
             has_streams: !job.cluster.stream.is_empty(),
             lacks_files: !gone.is_empty(),
             dead_links: links_to(gone),
-            doubts_stamps: paths.iter().any(|path| thresh_reads::Stamp::may_hide_edit(path)),
+            doubts_stamps: look_at_each(&paths, |path| thresh_reads::Stamp::may_hide_edit(path)).contains(&true),
             receipts: Receipt::named_by(job),
             receipt_of_state: around_state.filter(is_other_out).and_then(Receipt::of),
         };

@@ -60,6 +60,9 @@ use crate::store::replicator::Replicator;
 use crate::store::submit::SubmitHandler;
 use crate::store::{Replica, Store};
 
+/// A look at a file may wait for its server.
+const MOST_FILES_FOR_ONE_THREAD: usize = 64;
+
 /// What a node remembers of the files from one epoch to the next, so that it need not read them again.
 #[derive(Default)]
 pub(super) struct FileCache {
@@ -245,8 +248,14 @@ impl Ingest<'_> {
     fn take_inventory(&self, sources: &[Source], files: &mut [Declared], cache: &FileCache) -> Result<Option<Stock>> {
         let (team, store, job, mut seen) = (&self.member.team, self.store, self.updates.job(), BTreeMap::new());
         let (mut changed, arguments) = (BTreeSet::new(), self.updates.arguments());
-        for (file, named) in files.iter_mut().zip(&self.config.inputs).filter(|(it, _)| it.kind != SourceKind::Stream) {
-            let look = file.look_again(self.stamper);
+        let look = |file: &mut Declared| {
+            Ok(if file.kind == SourceKind::Stream { Ok(()) } else { file.look_again(self.stamper) })
+        };
+        let looks = match files.len() > MOST_FILES_FOR_ONE_THREAD {
+            true => team.map(files.iter_mut().collect(), look)?,
+            false => files.iter_mut().map(look).collect::<Result<_>>()?,
+        };
+        for ((file, named), look) in files.iter().zip(&self.config.inputs).zip(looks) {
             if let SourceKind::File(facts) = file.kind {
                 seen.extend(file.id(job).map(|id| (id, look.map(|()| facts.stamp))));
                 changed.extend(named.id(job).filter(|&id| file.id(job) != Some(id)));
