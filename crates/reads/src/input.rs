@@ -65,7 +65,12 @@ impl Input {
     /// Opens a file and looks at both its ends. Refuses a pipe, without opening it.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, InputError> {
         let name = path.as_ref().display().to_string();
-        Self::inspect(path.as_ref(), name.clone()).map_err(|cause| cause.in_file(&name))
+        Self::over(&name, Object::open(path.as_ref()).map_err(|error| Cause::from(error).in_file(&name))?)
+    }
+
+    /// Does the same for an open object, which errors will call `name`.
+    pub fn over(name: &str, object: Object) -> Result<Self, InputError> {
+        Self::inspect(object.into(), name.to_owned()).map_err(|cause| cause.in_file(name))
     }
 
     /// Opens a file if it is sound BAM or CRAM. It fails only if a failing disk leaves that open.
@@ -76,8 +81,7 @@ impl Input {
         }
     }
 
-    fn inspect(path: &Path, name: String) -> Result<Self, Cause> {
-        let object = Arc::new(Object::open(path)?);
+    fn inspect(object: Arc<Object>, name: String) -> Result<Self, Cause> {
         let size = object.size();
         let mut sample = vec![0; size.min(FINGERPRINT_BYTES) as usize];
         object.read_exact_at(&mut sample, 0)?;
@@ -242,6 +246,7 @@ impl Input {
         scratch: &mut Scratch,
         parse: impl FnOnce(&mut Parser<Section>, &mut BatchBuilder) -> Result<(), Cause>,
     ) -> Result<(), Cause> {
+        self.object.announce(range.start.saturating_sub(1)..range.end + SHORT_READ_BYTES);
         let in_file = range.start..range.end.min(self.size);
         let mut direct = self.object.file().and_then(|it| self.direct.reader(it, in_file, &mut scratch.aligned_buffer));
         let buffer = sized_buffer(&mut scratch.buffer, self.size.min(range.end - range.start));

@@ -32,12 +32,30 @@ pub fn open_from_start(path: &Path) -> io::Result<Box<dyn Read + Send>> {
     Ok(Box::new(thresh_files::open_input(path)?))
 }
 
-/// An open regular file. Any number of threads may read it at once.
+/// The bytes of one version of an object that is not on this host. A read fails rather than give those of another version.
+pub trait Remote: std::fmt::Debug + Send + Sync {
+    /// The number of its bytes.
+    fn size(&self) -> u64;
+    /// Reads some bytes, and none only at its end.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Says that this thread is about to read a range in order, and perhaps a little more. The range may go beyond its end.
+    fn announce(&self, _range: Range<u64>) {}
+    /// Starts to fetch such a range, which some thread will announce soon.
+    fn prefetch(&self, _range: Range<u64>) {}
+}
+
+/// An open regular file, or a [`Remote`] one. Any number of threads may read it at once.
 #[derive(Debug)]
 pub struct Object {
-    file: File,
+    place: Place,
     size: u64,
-    stamp: Stamp,
+}
+
+#[derive(Debug)]
+enum Place {
+    /// With its stamp when it was opened.
+    Here(File, Stamp),
+    Remote(Box<dyn Remote>),
 }
 
 impl Object {
@@ -49,9 +67,14 @@ impl Object {
         Self::of_file(thresh_files::open_to_read(path)?)
     }
 
+    /// Takes one that is not on this host.
+    pub fn remote(remote: impl Remote + 'static) -> Self {
+        Self { size: remote.size(), place: Place::Remote(Box::new(remote)) }
+    }
+
     pub(crate) fn of_file(file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
-        Ok(Self { file, size: metadata.len(), stamp: Stamp::from_metadata(metadata) })
+        Ok(Self { size: metadata.len(), place: Place::Here(file, Stamp::from_metadata(metadata)) })
     }
 
     /// Its bytes when it was opened.
@@ -61,27 +84,46 @@ impl Object {
 
     /// Fails unless all that has been read so far is of the version that was opened.
     pub(crate) fn ensure_unchanged(&self) -> io::Result<()> {
-        crate::stream_file::ensure_unchanged(&self.file, self.stamp)
+        match &self.place {
+            Place::Here(file, stamp) => crate::stream_file::ensure_unchanged(file, *stamp),
+            Place::Remote(_) => Ok(()),
+        }
     }
 
     /// Reads some bytes, and none only at its end.
     pub(crate) fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        self.file.read_at(buffer, offset)
+        match &self.place {
+            Place::Here(file, _) => file.read_at(buffer, offset),
+            Place::Remote(remote) => remote.read_at(buffer, offset),
+        }
     }
 
     /// Fills the buffer, or fails.
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset)
+        match self.file() {
+            Some(file) => file.read_exact_at(buffer, offset),
+            None => InOrder::from(self, offset).read_exact(buffer),
+        }
     }
 
-    /// Starts to fetch a range that will be read soon. What follows it is for another host.
+    /// Says that this thread is about to read a range in order, and perhaps a little more.
+    pub(crate) fn announce(&self, range: Range<u64>) {
+        if let Place::Remote(remote) = &self.place {
+            remote.announce(range);
+        }
+    }
+
+    /// Starts to fetch a range that will be announced soon. What follows it is for another host.
     pub(crate) fn prefetch(&self, range: Range<u64>) {
-        prefetch::prefetch_only(&self.file, range);
+        match &self.place {
+            Place::Here(file, _) => prefetch::prefetch_only(file, range),
+            Place::Remote(remote) => remote.prefetch(range),
+        }
     }
 
     /// The file that it is on this host.
     pub(crate) fn file(&self) -> Option<&File> {
-        Some(&self.file)
+        if let Place::Here(file, _) = &self.place { Some(file) } else { None }
     }
 }
 

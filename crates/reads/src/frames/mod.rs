@@ -13,7 +13,7 @@ use std::ops::Range;
 
 pub use self::bzip2::Seal;
 use crate::compression::Codec;
-use crate::gzip::slice::Failure;
+use crate::gzip::slice::{BEYOND_SLICE_BYTES, Failure};
 use crate::input::Input;
 use crate::object::Object;
 
@@ -83,6 +83,9 @@ impl Output<'_> {
 /// Adds the text of the slice for a range of a file to `output`. `compressed` is memory for the slice's bytes.
 pub fn decode(input: &Input, range: Range<u64>, compressed: &mut Vec<u8>, output: &mut Output) -> Result<(), Failure> {
     let object = input.object();
+    if input.codec() != Codec::Xz {
+        object.announce(range.start..range.end + BEYOND_SLICE_BYTES);
+    }
     match input.codec() {
         Codec::Bzip2 => bzip2::decode(&mut Loaded::new(object, range.start, compressed), range, output),
         Codec::Xz => input.xz_index().ok_or(Failure::Unusual)?.decode(object, range, compressed, output),

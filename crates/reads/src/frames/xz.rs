@@ -90,6 +90,20 @@ impl Index {
         (self.0.len() > 1).then(|| FrameSize { bytes: self.0[0].bytes, text_bytes })
     }
 
+    fn blocks_in(&self, range: Range<u64>) -> &[Block] {
+        let [first, end] = [range.start, range.end].map(|at| self.0.partition_point(|it| it.offset < at));
+        &self.0[first..end]
+    }
+
+    /// Where the blocks lie that start in a range.
+    pub fn bytes_of(&self, range: Range<u64>) -> Range<u64> {
+        let blocks = self.blocks_in(range);
+        blocks
+            .first()
+            .zip(blocks.last())
+            .map_or(0..0, |(first, last)| first.offset..last.offset + last.bytes.next_multiple_of(4))
+    }
+
     pub(super) fn decode(
         &self,
         object: &Object,
@@ -97,8 +111,8 @@ impl Index {
         compressed: &mut Vec<u8>,
         output: &mut Output,
     ) -> Result<(), Failure> {
-        let [first, end] = [range.start, range.end].map(|at| self.0.partition_point(|it| it.offset < at));
-        for &block @ Block { offset, bytes, flags, .. } in &self.0[first..end] {
+        object.announce(self.bytes_of(range.clone()));
+        for &block @ Block { offset, bytes, flags, .. } in self.blocks_in(range) {
             let (mut loaded, header, ending) =
                 (Loaded::new(object, offset, compressed), header(flags), ending(&[block], flags));
             let stream = header[..].chain(loaded.get(offset..offset + bytes.next_multiple_of(4))?).chain(&ending[..]);

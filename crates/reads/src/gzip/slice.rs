@@ -21,6 +21,8 @@ use crate::input::Input;
 use crate::limits;
 use crate::object::Object;
 
+/// The search for the end of a slice seldom reads further than this beyond its range.
+pub const BEYOND_SLICE_BYTES: u64 = 64 << 10;
 const GROWTH_BYTES: usize = 1 << 20;
 const SEARCH_STEP_BYTES: usize = 16 << 10;
 
@@ -135,6 +137,7 @@ impl Slicer {
 
     /// Reads the slice for a range of the file, and makes it a deflate stream that lacks only its history.
     pub fn load(&mut self, file: &Object, range: Range<u64>) -> Result<(), Failure> {
+        file.announce(range.start..range.end + BEYOND_SLICE_BYTES);
         self.held = 0;
         self.compressed_offset = range.start;
         let length = (range.end - range.start) as usize;

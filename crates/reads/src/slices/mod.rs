@@ -28,7 +28,7 @@ pub use crate::compression::Codec;
 use crate::error::Cause;
 pub use crate::frames::whole_frames;
 use crate::gzip::history::HISTORY_BYTES;
-use crate::gzip::slice::{Failure, Limits, Piece, Slicer};
+use crate::gzip::slice::{BEYOND_SLICE_BYTES, Failure, Limits, Piece, Slicer};
 use crate::input::{Input, Scratch};
 use crate::names::{Template, name_in};
 use crate::parse::{Limit, Parser};
@@ -36,9 +36,6 @@ use crate::window::{Text, Window};
 
 /// Real compressors start a block at least every few hundred kilobytes, and slices are sized for 32 MiB of text or less.
 const LIMITS: Limits = Limits { search_bytes: 4 << 20, text_bytes: 128 << 20 };
-
-/// The search for the end of a slice seldom reads further than this beyond its range.
-const BEYOND_SLICE_BYTES: u64 = 64 << 10;
 
 /// The outer error is this host's failure to read the file, and the inner one is a property of the file.
 pub type SliceResult<T> = io::Result<Result<T, SliceFailure>>;
@@ -86,7 +83,9 @@ impl Input {
 
     /// Asks the operating system to start reading the slice for a range, and from now on no more than it is asked for.
     pub fn prefetch(&self, range: Range<u64>) {
-        self.object().prefetch(range.start..range.end + BEYOND_SLICE_BYTES);
+        let own_frames =
+            (self.codec() == Codec::Xz).then(|| self.xz_index()).flatten().map(|it| it.bytes_of(range.clone()));
+        self.object().prefetch(own_frames.unwrap_or(range.start..range.end + BEYOND_SLICE_BYTES));
     }
 }
 
