@@ -120,3 +120,12 @@ The bases go from the contigs' pages straight to the megabase of `scaffolds.fa` 
 of a foreign assembly, nor a part of a contig. Unplaced contigs keep their order, which saves a sort.
 
 `--contacts` is off because the file has about 40 bytes for each contact. `pairtools stats` and `sort` and `cooler cload pairs` accept it, and `ragtag.py agpcheck` the AGP.
+
+## What an independent tester found
+
+| Find | Rule | What else was weighed |
+|---|---|---|
+| Pairs with inserts of 1,200, or mate pairs, passed for Hi-C, and true chromosomes were cut 100 times | Only mates on one strand count as near. A ligation turns its two ends at random, and a fragment's ends are always on opposite strands | A limit on the share at any one distance. Short contigs hide the distances |
+| A plastid went into a chromosome that had 2 kb of it, and the contigs of a subgenome that the relative lacked went into their homoeologues | A contig needs a tenth of the usual share of its unique seeds near its place. One in eight of the seeds that the relative lacks is sent home to be counted | A share of its length, which would drop contigs that are mostly repeats. Contigs competing for a place, which takes another shuffle and does nothing for the plastid |
+| A library of 2x50 placed nothing beside one of 2x150 | Each library has the seeds that fit its shorter mates, of five lengths. That takes one more scan of the Hi-C | The shortest for all, which would spoil the better library |
+| A host without Hi-C could not join an assembly with a relative | Only the task of `scaffold` says whether there are reads | |

@@ -584,7 +584,7 @@ not in this repository, since the tests have taken their place.
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
 - [Samples that shared a `--state-dir` under `srun` locked each other out](samples-that-share-a-state-folder-lock-each-other-out.md)
 - [Saved reads were open to all where modes are fixed](saved-reads-are-open-to-all-where-modes-are-fixed.md)
-- [A chromosome of very many contigs exceeds `--memory` (open)](scaffold-of-many-contigs-exceeds-memory.md)
+- [A chromosome of very many contigs exceeded `--memory`](scaffold-of-many-contigs-exceeds-memory.md)
 - [The completeness without errors flattered a collapsed repeat whose errors are as frequent as its variants](second-completeness-flatters-a-noisy-collapsed-repeat.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [The second of two hosts published again after its serving job had succeeded](second-host-marks-a-stopped-jobs-result-as-serving.md)

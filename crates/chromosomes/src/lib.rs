@@ -18,7 +18,7 @@
 //!
 //! All that grows with the input is in the pool, but for what one task holds. A region or the backbone takes about 100 bytes for each
 //! of its contacts, whose number is [bounded](thresh_rules::chromosomes::regions::Bounds). A home takes 8 bytes for each kilobase of its
-//! contigs, and a chromosome 300 bytes for each of its contigs.
+//! contigs, and a chromosome 2 MB, with 3 bytes for each of its contigs.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

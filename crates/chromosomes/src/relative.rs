@@ -31,11 +31,14 @@ impl Relative {
             Ok(Vec::from_iter(long.map(|(name, bases)| Guide { name, bases })))
         })?;
         let guides = team.all_gather(guides.concat())?.concat();
-        let ([own, theirs], []) =
-            together(team, [seeds::layout(team, bases.max(contigs.bases()), seeding); 2], |[own, theirs]| {
+        let ([own, theirs], []) = together(
+            team,
+            [seeds::layout(team, bases.max(contigs.bases()) / seeding.one_in as u64); 2],
+            |[own, theirs]| {
                 seeds::send(contigs, seeding, own)?;
                 seeds::send(&relative, seeding, theirs).map(|()| [])
-            })?;
+            },
+        )?;
         drop(relative);
         let layout = contigs.homes.layout(team, 2 * contigs.bases() / seeding.one_in as u64);
         let sample = Picture::sample_of_dots(contigs.bases());
@@ -44,11 +47,12 @@ impl Relative {
                 let (own, theirs) = (Sites::take(&own, bucket)?, Sites::take(&theirs, bucket)?);
                 let mut counts = [own.unique().count() as u64, theirs.unique().count() as u64, 0];
                 let mut dots = Vec::new();
-                for (here, there) in own.unique().filter_map(|(key, here)| Some((here, theirs.only(key)?))) {
-                    let (home, sites) = (contigs.homes.bucket_of(here.centre()), [here.0, there.0]);
+                for (key, here) in own.unique() {
+                    let Some(seed) = Shared::new(here, theirs.only(key)) else { continue };
+                    let (home, sites) = (contigs.homes.bucket_of(here.centre()), [here.0, seed.there.0]);
                     outbox.send(home, &sites)?;
-                    dots.extend(sample.has(sites).then_some((home, sites)));
-                    counts[2] += 1;
+                    dots.extend((seed.is_found() && sample.has(sites)).then_some((home, sites)));
+                    counts[2] += u64::from(seed.is_found());
                 }
                 of_dots.with_outbox(|outbox| dots.iter().try_for_each(|(home, sites)| outbox.send(*home, sites)))?;
                 Ok(counts)
@@ -69,6 +73,10 @@ impl Relative {
             }
             Ok(())
         })?;
-        Ok(pieces.iter().zip(kept).map(|(piece, mut kept)| relative::place(piece, &mut kept, &self.guides)).collect())
+        Ok(pieces
+            .iter()
+            .zip(kept)
+            .map(|(piece, mut kept)| relative::place(piece, &mut kept, &self.guides, self.kinship))
+            .collect())
     }
 }

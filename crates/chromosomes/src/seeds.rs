@@ -12,9 +12,9 @@ const REPEATED: u64 = u64::MAX;
 /// A table is made for at most so many seeds. A larger bucket is mostly copies of a few.
 const MOST_EXPECTED: usize = 1 << 15;
 
-/// The buckets for the seeds of so many bases, and for others that are looked up among them.
-pub(crate) fn layout(team: &Team, bases: u64, seeding: Seeding) -> BucketLayout {
-    let buckets = BucketLayout::for_words(team, 2 * bases / seeding.one_in as u64).buckets_per_node;
+/// The buckets for so many seeds, and for others that are looked up among them.
+pub(crate) fn layout(team: &Team, seeds: u64) -> BucketLayout {
+    let buckets = BucketLayout::for_words(team, 2 * seeds).buckets_per_node;
     BucketLayout::with_buckets(team, buckets)
 }
 

@@ -38,9 +38,9 @@ pub enum Task {
 pub struct OrderSpec {
     /// Any given contigs, and then any relative.
     pub genomes: EvaluationSpec,
-    /// Whether it has Hi-C.
-    pub has_hic: bool,
-    /// Whether it writes the contacts of that.
+    /// Whether it orders given contigs without Hi-C. The hosts of an assembly agree on this, whichever reads each of them names.
+    pub lacks_reads: bool,
+    /// Whether it writes the contacts of Hi-C.
     pub writes_contacts: bool,
 }
 
@@ -58,7 +58,7 @@ pub struct EvaluationSpec {
 impl Task {
     /// Whether it works on reads.
     pub fn has_reads(&self) -> bool {
-        !matches!(self, Self::Matrix(_) | Self::Scaffold(OrderSpec { has_hic: false, .. }))
+        !matches!(self, Self::Matrix(_) | Self::Scaffold(OrderSpec { lacks_reads: true, .. }))
     }
 
     /// Whether it makes contigs.

@@ -1,6 +1,9 @@
 //! Places the pairs, drops the duplicates, and brings both ends of each contact to their homes.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_reads::Batch;
@@ -100,14 +103,28 @@ impl MateIds {
     }
 }
 
+/// Gives those of each library.
+fn seedings(team: &Team, libraries: &Libraries) -> Result<Vec<Seeding>> {
+    let own = Mutex::new(vec![0; libraries.totals.len()]);
+    (libraries.scan)(&|library, _, batch| {
+        let shorter: u64 = batch.pairs().map(|[one, other]| one.len().min(other.len()) as u64).sum();
+        own.lock()[library] += shorter;
+        Ok(())
+    })?;
+    let add = |all: Vec<u64>, more: Vec<u64>| all.iter().zip(more).map(|(all, more)| all + more).collect();
+    let shorter = team.all_reduce(own.into_inner(), add)?;
+    Ok(libraries.totals.iter().zip(shorter).map(|([mates, _], bases)| Seeding::for_reads(mates / 2, bases)).collect())
+}
+
 /// Looks up the seeds of all mates. Gives the id and a hit of a mate for each that is found, in the bucket of its pair.
 fn hits(team: &Team, contigs: &Genome, libraries: &Libraries, ids: MateIds) -> Result<Inbox> {
-    let [mates, bases] = [0, 1].map(|kind| libraries.totals.iter().map(|it| it[kind]).sum::<u64>());
-    let seeding = Seeding::for_reads((bases / mates.max(1)) as usize);
-    let ([index, asked], []) = together(team, [seeds::layout(team, contigs.bases(), seeding); 2], |[index, asked]| {
-        seeds::send(contigs, seeding, index)?;
+    let (mates, seedings) = (libraries.totals.iter().map(|it| it[0]).sum::<u64>(), seedings(team, libraries)?);
+    let distinct = BTreeSet::from_iter(seedings.iter().copied());
+    let seeds = distinct.iter().map(|it| contigs.bases() / it.one_in as u64).sum();
+    let ([index, asked], []) = together(team, [seeds::layout(team, seeds); 2], |[index, asked]| {
+        distinct.iter().try_for_each(|&seeding| seeds::send(contigs, seeding, index))?;
         (libraries.scan)(&|library, number, batch| {
-            asked.with_outbox(|outbox| ask(batch, ids.first_of(library, number), seeding, outbox))
+            asked.with_outbox(|outbox| ask(batch, ids.first_of(library, number), seedings[library], outbox))
         })
         .map(|()| [])
     })?;

@@ -2,7 +2,7 @@
 
 mod sample;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use thresh_chromosomes::{Genome, Given, Libraries, VisitBatch};
 use thresh_exchange::Team;
@@ -11,6 +11,7 @@ use thresh_reference::Record;
 use thresh_reference::chromosomes::{self as reference, Chromosomes};
 use thresh_rules::Options;
 use thresh_rules::chromosomes::regions::Bounds;
+use thresh_rules::chromosomes::scaffolds::complement;
 use thresh_rules::warning::Code;
 
 use crate::sample::{Sample, other_strand};
@@ -179,6 +180,42 @@ fn a_relative_orders_the_contigs_and_lists_one_that_disagrees() {
 }
 
 #[test]
+fn a_relative_takes_neither_a_homoeologue_nor_an_organelle_of_which_it_has_a_piece() {
+    let mut sample = Sample::new(10, &[600_000, 130_000], 50_000..200_000);
+    let (mut relative, others) = (sample.relative(0.003), sample.relative(0.03));
+    relative.truncate(1);
+    relative[0].1.extend(&sample.chromosomes[1][5000..7000]);
+    // The sample differs from the ancestor too, so some seeds of the relative are now only in the homoeologue.
+    sample.contigs.iter_mut().flat_map(|it| it.1.iter_mut().step_by(500)).for_each(|it| *it = complement(*it));
+    let homoeologues = others[0].1.chunks(100_000).zip(0..).map(|(it, number)| (format!("d{number}"), it.to_vec()));
+    sample.contigs.extend(homoeologues);
+    let found = scaffolds(&sample, &ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL));
+    let own = sample.origins.iter().filter(|it| it.1[0].chromosome == 0).map(|it| it.0);
+    assert_eq!(BTreeSet::from_iter(found[0].1.iter().map(|it| &it.0)), BTreeSet::from_iter(own));
+}
+
+#[test]
+fn a_chromosome_of_more_contigs_than_are_sorted_at_once_is_in_order() {
+    let mut sample = Sample::new(11, &[7_000_000], 400..401);
+    let relative = sample.relative(0.0);
+    let result = ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL);
+    assert_eq!(whole_chromosomes(&sample, &result), [("chr1".to_owned(), 0, false)]);
+}
+
+#[test]
+fn each_library_is_placed_by_seeds_that_fit_its_shorter_mates() {
+    let mut sample = usual_sample(12);
+    let (long, other) = (sample.hic(50_000), sample.hic(5_000));
+    let cut = |batch: &Batch| {
+        let mates = Vec::from_iter(batch.reads());
+        Batch::from_pairs(mates.chunks(2).map(|it| [it[0][..36].to_vec(), it[1].to_vec()]), false)
+    };
+    let result = ordered(&sample, vec![long, other.iter().map(cut).collect()], None, Bounds::USUAL);
+    let counts = result.figures.libraries;
+    assert!(counts.iter().all(|it| 10 * it.placed > 9 * it.pairs && it.verdict().is_ok()), "{counts:?}");
+}
+
+#[test]
 fn evidence_that_is_no_use_gives_its_reason_and_no_chromosomes() {
     let (mut sample, mut other) = (usual_sample(6), usual_sample(7));
     let close = sample.relative(0.0);
@@ -186,6 +223,8 @@ fn evidence_that_is_no_use_gives_its_reason_and_no_chromosomes() {
         (vec![other.hic(20_000)], Some(close), Code::UnusedHiC, "same sample"),
         (vec![sample.pairs(20_000, 0.01, 200.0..500.0)], None, Code::UnusedHiC, "side by side"),
         (vec![sample.pairs(20_000, 1.0, 1.0..2.0)], None, Code::UnusedHiC, "in step"),
+        (vec![sample.library(20_000, 0.01, 900.0..1500.0, Some([false, true]))], None, Code::UnusedHiC, "long inserts"),
+        (vec![sample.library(20_000, 0.1, 2000.0..9000.0, Some([true, false]))], None, Code::UnusedHiC, "mate pairs"),
         (vec![sample.hic(150)], None, Code::FewContacts, "too few"),
         (Vec::new(), Some(sample.relative(0.15)), Code::DistantRelative, "same species"),
     ];

@@ -96,6 +96,17 @@ impl Sample {
 
     /// Pairs of which this share is random. The distances of the others have a uniform logarithm, within a range.
     pub fn pairs(&mut self, count: usize, random_share: f64, distances: Range<f64>) -> Vec<Batch> {
+        self.library(count, random_share, distances, None)
+    }
+
+    /// The same, with the given mates reversed. Otherwise each lies on any strand.
+    pub fn library(
+        &mut self,
+        count: usize,
+        random_share: f64,
+        distances: Range<f64>,
+        reversed: Option<[bool; 2]>,
+    ) -> Vec<Batch> {
         let mut pairs = Vec::new();
         while pairs.len() < count {
             let first @ (chromosome, place) = self.anywhere();
@@ -103,8 +114,8 @@ impl Sample {
             let second = if self.rng.f64() < random_share { self.anywhere() } else { (chromosome, place + distance) };
             if [first, second].iter().all(|&(chromosome, place)| place + READ_LEN <= self.chromosomes[chromosome].len())
             {
-                let mates = [first, second].map(|(chromosome, place)| {
-                    let is_reversed = self.rng.bool();
+                let mates = [(0, first), (1, second)].map(|(mate, (chromosome, place))| {
+                    let is_reversed = reversed.map_or_else(|| self.rng.bool(), |it| it[mate]);
                     self.letters(&Origin { chromosome, bases: place..place + READ_LEN, is_reversed })
                 });
                 pairs.extend(std::iter::repeat_n(mates, 1 + usize::from(self.rng.u8(..10) == 0)));

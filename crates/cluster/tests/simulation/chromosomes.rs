@@ -51,7 +51,7 @@ pub fn order_instead(workload: &mut Workload) {
     let genomes =
         |assemblies: Vec<PathBuf>| EvaluationSpec { assemblies, batch_letters: pick(&[100, 700, 5000]), command: 0 };
     let (has_hic, writes_contacts) = (libraries > 0, given.writes_contacts);
-    let order = |paths| OrderSpec { genomes: genomes(paths), has_hic, writes_contacts };
+    let order = |paths| OrderSpec { genomes: genomes(paths), lacks_reads: !has_hic, writes_contacts };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     if assembles {
         let pairs = Vec::from_iter((0..ORDINARY_PAIRS).map(|_| {

@@ -1,5 +1,7 @@
 //! Sequences end to end, and their seeds.
 
+use std::collections::BTreeSet;
+use std::iter::repeat;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -30,9 +32,9 @@ impl Genome {
     }
 
     /// The site of each seed that has just one, by its key.
-    pub fn unique_seeds(&self, seeding: Seeding) -> HashMap<u64, Site> {
+    pub fn unique_seeds(&self, seedings: &BTreeSet<Seeding>) -> HashMap<u64, Site> {
         let mut sites = HashMap::default();
-        for (_, Range { start, end }) in &self.sequences {
+        for (seeding, (_, Range { start, end })) in seedings.iter().flat_map(|it| repeat(it).zip(&self.sequences)) {
             let mut first = *start;
             for stretch in self.letters[*start as usize..*end as usize].split(|&letter| base_of(letter).is_none()) {
                 let mut words = vec![0_u64; stretch.len() + 1];

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rayon::prelude::*;
-use thresh_reads::{Batch, PackedRead, Summary};
+use thresh_reads::{Batch, PackedRead};
 use thresh_rules::chromosomes::contacts::{Hit, Ligation, PairCounts, seeds_of_mate};
 use thresh_rules::chromosomes::figures::Figures;
 use thresh_rules::chromosomes::order::{Seat, Setting};
@@ -19,17 +19,20 @@ pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut 
     if libraries.is_empty() {
         return Vec::new();
     }
-    let mut all = Summary::default();
-    libraries.iter().flatten().for_each(|batch| all.merge(&batch.summary()));
-    let seeding = Seeding::for_reads((all.bases / all.reads.max(1)) as usize);
-    let (sites, mut contacts) = (genome.unique_seeds(seeding), Vec::new());
-    let first_hit = |mate: PackedRead| {
+    let seedings = Vec::from_iter(libraries.iter().map(|batches| {
+        let shorter = batches.iter().flat_map(Batch::pairs).map(|[one, other]| one.len().min(other.len()) as u64);
+        let (pairs, bases) = shorter.fold((0, 0), |(pairs, bases), len| (pairs + 1, bases + len));
+        Seeding::for_reads(pairs, bases)
+    }));
+    let (sites, mut contacts) = (genome.unique_seeds(&seedings.iter().copied().collect()), Vec::new());
+    let first_hit = |mate: PackedRead, seeding: Seeding| {
         let mut seeds = Vec::new();
         mate.stretches().for_each(|it| seeds_of_mate(seeding, it, |at| mate.word(at), |seed| seeds.push(seed)));
         seeds.iter().find_map(|&seed| Some(Hit::new(Site::of(seed, 0), *sites.get(&seed.key)?)))
     };
     for (library, batches) in libraries.iter().enumerate() {
-        let hits: Vec<_> = batches.par_iter().flat_map_iter(|it| it.pairs().map(|pair| pair.map(first_hit))).collect();
+        let first_hits = |pair: [PackedRead; 2]| pair.map(|mate| first_hit(mate, seedings[library]));
+        let hits: Vec<_> = batches.par_iter().flat_map_iter(|it| it.pairs().map(first_hits)).collect();
         let mut counts = PairCounts { pairs: hits.len() as u64, ..PairCounts::default() };
         let ligations = hits.into_iter().filter_map(|[first, second]| counts.add_placed([first?, second?]));
         let mut ligations = Vec::from_iter(ligations.map(|it| (it.molecule(library), it)));

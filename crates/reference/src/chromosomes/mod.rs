@@ -75,7 +75,7 @@ pub fn scaffold(contigs: &[Record], given: &Given, bounds: Bounds, options: &Opt
         let [first, end] =
             [bases.start, bases.end].map(|it| relative.shared.partition_point(|seed| seed.here.centre() < it));
         let mut kept = Vec::from_iter(relative.shared[first..end].iter().copied().filter(|it| it.is_kept_by(&bases)));
-        let in_relative = relative::place(&bases, &mut kept, &relative.guides);
+        let in_relative = relative::place(&bases, &mut kept, &relative.guides, relative.kinship);
         let seat = if evidence == Evidence::HiC { seat } else { in_relative.map(|it| it.seat()) };
         let list = seat.map_or(&mut unplaced, |seat| &mut chromosomes[seat.scaffold as usize]);
         list.push(Component { name, contig, bases, seat, in_relative });
@@ -114,7 +114,9 @@ fn lift(rows: &[Row], contacts: &[Ligation], relative: &Relative, figures: &mut 
     }
     let (mut plot, sample) =
         (Picture::dot_plot(figures, &relative.guides), Picture::sample_of_dots(figures.contig_bases));
-    for Shared { here, there } in relative.shared.iter().filter(|it| sample.has([it.here.0, it.there.0])) {
+    for Shared { here, there } in
+        relative.shared.iter().filter(|it| it.is_found() && sample.has([it.here.0, it.there.0]))
+    {
         plot.add([Lifted::new(&rows, *here).letter, there.centre()]);
     }
     figures.contact_map = (!contacts.is_empty()).then_some(map);
@@ -133,13 +135,14 @@ struct Relative {
 
 impl Relative {
     fn compare(contigs: &Genome, relative: &Genome) -> Self {
-        let [own, theirs] = [contigs, relative].map(|genome| genome.unique_seeds(Seeding::for_relative()));
+        let [own, theirs] = [contigs, relative].map(|genome| genome.unique_seeds(&[Seeding::for_relative()].into()));
         let mut shared =
-            Vec::from_iter(own.iter().filter_map(|(key, &here)| Some(Shared { here, there: *theirs.get(key)? })));
+            Vec::from_iter(own.iter().filter_map(|(key, &here)| Shared::new(here, theirs.get(key).copied())));
         shared.sort_unstable();
         let guides = relative.sequences.iter().cloned().map(|(name, bases)| Guide { name, bases });
         let is_long = |it: &Guide| Guide::is_long_enough(it.bases.end - it.bases.start, relative.letters.len() as u64);
-        let kinship = Kinship([own.len(), theirs.len(), shared.len()].map(|it| it as u64));
+        let found = shared.iter().filter(|it| it.is_found()).count();
+        let kinship = Kinship([own.len(), theirs.len(), found].map(|it| it as u64));
         Self { guides: guides.filter(is_long).collect(), shared, kinship }
     }
 }

@@ -23,8 +23,8 @@ const STEP_PERCENT: usize = 25;
 pub const PLACE_BITS: u32 = USED_BASES.ilog2() + 1;
 /// A library is taken to be of another sample if both mates of fewer pairs in a hundred can be placed.
 const LEAST_PLACED_PERCENT: u64 = 3;
-/// It is not Hi-C if fewer of a thousand placed pairs lie apart, but not so far that they might be in two contigs.
-const LEAST_DISTANT_PER_MILLE: u64 = 10;
+/// It is not Hi-C if fewer of a thousand placed pairs are [within reach](PairCounts::within_reach).
+const LEAST_WITHIN_REACH_PER_MILLE: u64 = 5;
 
 /// Visits the seeds of a mate that are looked up, in a stretch of ACGT. `word` is as for [`Seeding::for_each`].
 #[inline]
@@ -85,7 +85,8 @@ pub struct PairCounts {
     pub placed: u64,
     /// Those of them whose mates lie apart, duplicates included.
     pub distant: u64,
-    /// Those of them whose mates lie less than ten times [`NEAREST`] apart.
+    /// Those of them whose mates lie on one strand, less than ten times [`NEAREST`] apart. Half of the ligations at that distance
+    /// give such a pair, but the two ends of one fragment never do, however long it is.
     pub within_reach: u64,
 }
 
@@ -97,7 +98,8 @@ impl PairCounts {
         let distance = firsts[1].centre() - firsts[0].centre();
         self.placed += 1;
         self.distant += u64::from(distance >= NEAREST);
-        self.within_reach += u64::from((NEAREST..10 * NEAREST).contains(&distance));
+        let share_strand = (firsts[0].0 ^ firsts[1].0) & 1 == 0;
+        self.within_reach += u64::from(share_strand && (NEAREST..10 * NEAREST).contains(&distance));
         (distance >= NEAREST).then_some(Ligation(firsts))
     }
 
@@ -105,7 +107,7 @@ impl PairCounts {
     pub fn verdict(&self) -> Result<(), NotHiC> {
         if self.placed == 0 || 100 * self.placed < LEAST_PLACED_PERCENT * self.pairs {
             Err(NotHiC::Unplaced(*self))
-        } else if 1000 * self.within_reach >= LEAST_DISTANT_PER_MILLE * self.placed {
+        } else if 1000 * self.within_reach >= LEAST_WITHIN_REACH_PER_MILLE * self.placed {
             Ok(())
         } else if 2 * self.distant < self.placed {
             Err(NotHiC::Short)
@@ -131,7 +133,7 @@ pub enum NotHiC {
     Unplaced(PairCounts),
     /// Its mates lie side by side.
     Short,
-    /// Its mates lie anywhere.
+    /// Its mates lie anywhere, or at the two ends of a long fragment.
     Random,
 }
 
@@ -146,8 +148,8 @@ impl fmt::Display for NotHiC {
                 "its mates lie side by side, like those of ordinary pairs; check that it is Hi-C, and that its ligation worked",
             ),
             Self::Random => out.write_str(
-                "its mates are hardly ever near each other; check that the two files are in step, and that the contigs are \
-                 longer than a few kilobases",
+                "its mates hardly ever lie near each other on one strand, as ligated ones do; check that it is Hi-C and not \
+                 long inserts or mate pairs, that the two files are in step, and that the contigs are longer than a few kilobases",
             ),
         }
     }

@@ -18,6 +18,11 @@ const LONGEST_GAP: u64 = 20_000;
 const DECISIVE_BASES: u64 = 5_000;
 /// A second run shows a piece to disagree with the relative if it is longer than a transposon.
 const LEAST_DISAGREEING_BASES: u64 = 20_000;
+/// A piece is placed only if the share of its seeds that lie there is at least one part in so many of the usual one. A smaller share
+/// is that of a homoeologue, a transposon, or a piece of an organelle that the relative has in a chromosome.
+const USUAL_SHARE_PARTS: f64 = 10.0;
+/// One in so many of the seeds that the relative lacks is counted, for that share.
+const LACKED_ONE_IN: u64 = 8;
 /// A relative is too distant if it has fewer of a hundred seeds.
 const LEAST_SHARED_PERCENT: u64 = 3;
 
@@ -54,7 +59,7 @@ impl Kinship {
     }
 }
 
-/// A seed that the contigs and the relative have once each.
+/// A seed that the contigs have once. The relative has it once too, if it [is found](Self::is_found).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Shared {
     /// Its site in the contigs.
@@ -64,6 +69,21 @@ pub struct Shared {
 }
 
 impl Shared {
+    const NOWHERE: Site = Site(u64::MAX);
+
+    /// Takes the sites of a seed, if the relative has just one. Of the other seeds it gives only a sample.
+    #[inline]
+    pub fn new(here: Site, there: Option<Site>) -> Option<Self> {
+        let there = there.or_else(|| mix(!here.0).is_multiple_of(LACKED_ONE_IN).then_some(Self::NOWHERE))?;
+        Some(Self { here, there })
+    }
+
+    /// Whether it has a site in the relative.
+    #[inline]
+    pub fn is_found(self) -> bool {
+        self.there != Self::NOWHERE
+    }
+
     /// Whether it counts for the piece with these positions.
     #[inline]
     pub fn is_kept_by(self, piece: &Range<Position>) -> bool {
@@ -118,8 +138,8 @@ impl Run<'_> {
 }
 
 /// Places a piece by the seeds that it keeps. It goes where its heaviest run lies, if that has two hits that do not overlap, and
-/// twice the bases of any run elsewhere.
-pub fn place(piece: &Range<Position>, shared: &mut [Shared], guides: &[Guide]) -> Option<Match> {
+/// twice the bases of any run elsewhere, and if a fair share of its seeds lie near that.
+pub fn place(piece: &Range<Position>, shared: &mut [Shared], guides: &[Guide], kinship: Kinship) -> Option<Match> {
     let (k, len, mut covered) = (Seeding::for_relative().k as u64, piece.end - piece.start, 0);
     shared.sort_unstable();
     let mut hits = Vec::from_iter(shared.iter().filter_map(|&Shared { here, there }| {
@@ -149,5 +169,8 @@ pub fn place(piece: &Range<Position>, shared: &mut [Shared], guides: &[Guide]) -
                 && run.bases >= 10 * k
                 && 3 * run.bases * best.span() >= best.bases * run.span()
         });
-    (best.bases >= 2 * k && is_clear).then_some(Match { guide, middle, is_reversed, disagrees })
+    let near: usize = runs.iter().filter(|run| !is_elsewhere(run)).map(|run| run.hits.len()).sum();
+    let seeds: u64 = shared.iter().map(|it| if it.is_found() { 1 } else { LACKED_ONE_IN }).sum();
+    let is_akin = USUAL_SHARE_PARTS * near as f64 >= kinship.shared() * seeds as f64;
+    (best.bases >= 2 * k && is_clear && is_akin).then_some(Match { guide, middle, is_reversed, disagrees })
 }

@@ -193,42 +193,75 @@ pub struct Section {
     pub guide: Option<(usize, u64)>,
 }
 
+/// The bases of a chromosome that lie in each guide, on the same strand and on the other.
+#[derive(Default)]
+pub struct Strands(BTreeMap<usize, [u64; 2]>);
+
+impl Strands {
+    /// Counts one of its components.
+    pub fn add(&mut self, component: &Component) {
+        if let Some(found) = component.in_relative {
+            let strand = usize::from(found.is_reversed != component.is_reversed());
+            self.0.entry(found.guide).or_default()[strand] += component.len();
+        }
+    }
+}
+
+/// Lays out one chromosome row by row, on the strand on which most of it lies in the relative.
+pub struct Chromosome {
+    section: Section,
+    is_turned: bool,
+    /// It may still grow.
+    last: Option<Row>,
+}
+
+impl Chromosome {
+    /// Takes the strands of all its components.
+    pub fn new(strands: Strands) -> Self {
+        let most = strands.0.into_iter().max_by_key(|(_, bases)| bases[0] + bases[1]);
+        let section = Section { guide: most.map(|(guide, bases)| (guide, bases[0] + bases[1])), ..Section::default() };
+        Self { section, is_turned: most.is_some_and(|(_, [same, other])| other > same), last: None }
+    }
+
+    /// The components must be added in the order of these.
+    pub fn key_of(&self, component: &Component) -> [u64; 2] {
+        [component.seat.map_or(0, |seat| seat.offset), component.bases.start]
+            .map(|it| if self.is_turned { !it } else { it })
+    }
+
+    /// Adds the next component, and gives the row before it if that is now complete. No row has its [`Row::scaffold_len`] yet.
+    pub fn add(&mut self, mut component: Component) -> Option<Row> {
+        component.seat.iter_mut().for_each(|seat| seat.is_reversed ^= self.is_turned);
+        let is_astray = |it: Match| self.section.guide.is_some_and(|guide| guide.0 != it.guide);
+        let disagrees = component.in_relative.is_some_and(|it| it.disagrees || is_astray(it));
+        if let Some(last) = &mut self.last
+            && last.component.absorb(&component)
+        {
+            last.disagrees |= disagrees;
+            return None;
+        }
+        let (rank, start) = self.last.as_ref().map_or((0, 0), |it| (it.rank + 1, it.letters().end + GAP));
+        let row = Row { component, scaffold: 0, letters_before: 0, scaffold_len: 0, rank, start, disagrees };
+        self.last.replace(row).inspect(|row| self.section.totals.count(row))
+    }
+
+    /// Gives the last row too.
+    pub fn finish(mut self) -> (Section, Option<Row>) {
+        self.last.iter().for_each(|row| self.section.totals.count(row));
+        (self.section, self.last)
+    }
+}
+
 impl Section {
-    /// Lays out one chromosome, on the strand on which most of it lies in the relative.
+    /// Lays out a chromosome whose components are all at hand.
     pub fn of_chromosome(mut components: Vec<Component>) -> (Self, Vec<Row>) {
-        components.sort_unstable_by_key(|it| (it.seat.map(|seat| seat.offset), it.bases.start));
-        let mut strands = BTreeMap::<usize, [u64; 2]>::new();
-        for (component, found) in components.iter().filter_map(|it| Some((it, it.in_relative?))) {
-            strands.entry(found.guide).or_default()[usize::from(found.is_reversed != component.is_reversed())] +=
-                component.len();
-        }
-        let most = strands.into_iter().max_by_key(|(_, bases)| bases[0] + bases[1]);
-        if most.is_some_and(|(_, [same, other])| other > same) {
-            components.reverse();
-            components.iter_mut().flat_map(|it| &mut it.seat).for_each(|seat| seat.is_reversed ^= true);
-        }
-        let guide = most.map(|(guide, bases)| (guide, bases[0] + bases[1]));
-        let (mut rows, mut start) = (Vec::<Row>::new(), 0);
-        for component in components {
-            let (len, is_astray) = (component.len(), |it: Match| guide.is_some_and(|guide| guide.0 != it.guide));
-            let disagrees = component.in_relative.is_some_and(|it| it.disagrees || is_astray(it));
-            if let Some(last) = rows.last_mut()
-                && last.component.absorb(&component)
-            {
-                last.disagrees |= disagrees;
-            } else {
-                let rank = rows.len() as u64;
-                start += if rank == 0 { 0 } else { GAP };
-                rows.push(Row { component, scaffold: 0, letters_before: 0, scaffold_len: 0, rank, start, disagrees });
-            }
-            start += len;
-        }
-        let mut totals = Totals::default();
-        for row in &mut rows {
-            row.scaffold_len = start;
-            totals.count(row);
-        }
-        (Self { totals, guide }, rows)
+        let mut strands = Strands::default();
+        components.iter().for_each(|it| strands.add(it));
+        let mut chromosome = Chromosome::new(strands);
+        components.sort_unstable_by_key(|it| chromosome.key_of(it));
+        let rows = Vec::from_iter(components.into_iter().filter_map(|it| chromosome.add(it)));
+        let (section, last) = chromosome.finish();
+        (section, rows.into_iter().chain(last).map(|row| Row { scaffold_len: section.totals.letters, ..row }).collect())
     }
 
     /// Lays out unplaced components, which are in the order of their positions.

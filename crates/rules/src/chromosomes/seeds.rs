@@ -16,12 +16,13 @@ const LOW_BITS: u64 = 0x5555_5555_5555_5555;
 /// Four in ten k-mers of this length survive a divergence of 2%.
 const RELATIVE_K: usize = 41;
 const RELATIVE_ONE_IN: usize = 16;
-/// A seed has this percentage of the length of a Hi-C read.
-const SEED_PERCENT: usize = 42;
-const READ_ONE_IN: usize = 8;
+/// The lengths that the seeds of Hi-C reads may have. They are few, since each one in use takes an index of the contigs.
+const READ_KS: [usize; 5] = [21, 31, 43, 63, 95];
+/// A seed has at most this percentage of the length of a read.
+const SEED_PERCENT: usize = 45;
 
 /// Which k-mers are seeds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Seeding {
     /// Their length, which is odd and at least 15.
     pub k: usize,
@@ -70,10 +71,12 @@ impl Seeding {
         Self { k: RELATIVE_K, one_in: RELATIVE_ONE_IN }
     }
 
-    /// For Hi-C reads of this mean length. A longer seed is more often unique, but must end before the ligation junction.
-    pub fn for_reads(len: usize) -> Self {
-        let k = (len * SEED_PERCENT / 100).clamp(21, 127) | 1;
-        Self { k, one_in: if len < 80 { 4 } else { READ_ONE_IN } }
+    /// For a library of so many Hi-C pairs, whose shorter mates have so many bases in all. A longer seed is more often unique, but
+    /// must end before the ligation junction.
+    pub fn for_reads(pairs: u64, shorter_bases: u64) -> Self {
+        let most = (shorter_bases / pairs.max(1)) as usize * SEED_PERCENT / 100;
+        let k = READ_KS.into_iter().rfind(|&k| k <= most).unwrap_or(READ_KS[0]);
+        Self { k, one_in: if k <= 31 { 4 } else { 8 } }
     }
 
     /// Visits the seeds in a stretch of ACGT from left to right, but for those less than `step` bases after the last.

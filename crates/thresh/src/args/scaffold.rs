@@ -25,7 +25,7 @@ pub struct Evidence {
     // It gives what a curator's tools need. It is off because the file takes about 40 bytes for each contact, or 5 GB for a
     // wheat. Turn it on to look at the map more closely than the report allows. See journal/chromosomes.md.
     /// Also write contacts.pairs, with the contacts of --hic on the scaffolds, for pairtools or cooler
-    #[arg(long, requires = "hic")]
+    #[arg(long)]
     pub contacts: bool,
 }
 
@@ -37,7 +37,9 @@ impl Evidence {
 
     fn spec(&self, cluster: &Cluster, contigs: Option<&PathBuf>) -> Result<OrderSpec> {
         let genomes = evaluation::spec(cluster, contigs.into_iter().chain(&self.relative))?;
-        Ok(OrderSpec { genomes, has_hic: !self.hic.is_empty(), writes_contacts: self.contacts })
+        ensure!(!self.contacts || !self.hic.is_empty() || cluster.peers.is_some(), "--contacts needs --hic");
+        let lacks_reads = contigs.is_some() && self.hic.is_empty();
+        Ok(OrderSpec { genomes, lacks_reads, writes_contacts: self.contacts })
     }
 }
 

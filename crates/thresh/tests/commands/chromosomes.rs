@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 
-use crate::common::{Sandbox, gzip, reverse_complement};
+use crate::common::{Sandbox, codes, gzip, reverse_complement};
 use crate::memory::needed;
 
 const HIC: &str = "--hic reads/hic_R1.fq,reads/hic_R2.fq";
@@ -98,6 +98,18 @@ fn hifi_reads_and_hic_become_chromosomes_in_one_command() {
     assert_same_scaffolds(&sandbox, "out", "expected");
     let run = sandbox.json("out/run.json");
     assert!(run["hifi"].is_object() && run["chromosomes"]["ordered_by"] == "hic", "{run}");
+}
+
+#[test]
+fn only_one_host_needs_to_name_the_hic() {
+    let sandbox = Sandbox::new();
+    simulate(&sandbox, "reads", "--genome-size 600k --coverage 0 --long-reads hifi --long-coverage 12 --hic 25");
+    thresh_transport::Secret::load_or_create(&sandbox.path("secret")).unwrap();
+    let job = format!("assemble -t 1 -m 1G --job-name j --state-dir state# -o out {RELATIVE} --contacts");
+    assert_eq!(codes(sandbox.start_peers(&job, &["reads/long.fq", "", HIC])), [0; 3], "{}", sandbox.logs());
+    sandbox.run(&format!("reference -t 4 -o expected reads/long.fq {HIC} {RELATIVE}"));
+    assert_same_scaffolds(&sandbox, "out", "expected");
+    assert!(sandbox.fail(&format!("assemble -o alone reads/long.fq {RELATIVE} --contacts")).contains("needs --hic"));
 }
 
 #[test]
