@@ -5,7 +5,8 @@ On every host, each with its own RANK (the variable THRESH names the executable)
       simulate this host's share of the reads, drawn from the whole genome, which by default has 40 Mb for each host
   run RANK PEERS SECRET_FILE READS_DIR WORK_DIR START_AT [ASSEMBLE OPTIONS...]
       empty the page cache, wait for the Unix time START_AT so that all hosts start together, and assemble into
-      WORK_DIR/out; then print the exit code and the seconds since START_AT, and on rank 0 where the time went
+      WORK_DIR/out; then print the exit code and the seconds since START_AT, and on the first rank where the time went.
+      With FREEZE=RANK@SECONDS or FREEZE=leader@SECONDS, that host stops so long after START_AT, until the job has ended
   parts OUT HOST                      check the parts that this host holds against the manifest
 
 Afterwards:
@@ -16,9 +17,12 @@ Afterwards:
   plot                                draw journal/scaling.svg from the runs named weak-* and slow-host-*
 """
 
+import contextlib
 import json
 import os
 import shutil
+import signal
+import socket
 import statistics
 import subprocess
 import sys
@@ -50,14 +54,55 @@ def run(rank, peers, secret, reads, work, start_at, *options):
     except OSError:
         print("the reads may be in the page cache", file=sys.stderr)
     time.sleep(max(0, -since_start()))
-    late, job = since_start(), ["--peers", peers, "--rank", rank, "--secret-file", secret, "--state-dir", state]
-    job += ["--job-name", f"bench-{start_at}"]
-    status = subprocess.call([THRESH, "assemble", *job, "-o", out, *options, *sorted(Path(reads).glob("*.fq*"))])
-    seconds = since_start()
-    if rank == "0" and (out / "run.json").exists() and (timing := load(out / "run.json").get("timing")):
-        steps.summary(timing)
+    late, job = since_start(), ["--peers", peers, "--secret-file", secret, "--job-name", f"bench-{start_at}"]
+    command = [THRESH, "assemble", *job, "--rank", rank, "--state-dir", state, "-o", out, *options]
+    process = subprocess.Popen([*command, *sorted(Path(reads).glob("*.fq*"))])
+    if is_due_to_freeze(process, rank, job, since_start):
+        process.send_signal(signal.SIGSTOP)
+        print(f"frozen={since_start():.2f}", flush=True)
+        await_end_of_neighbour(peers, rank)
+        process.kill()
+        return
+    status, seconds = process.wait(), since_start()
+    if (out / "run.json").exists() and rank == first_rank(record := load(out / "run.json")):
+        if timing := record.get("timing"):
+            steps.summary(timing)
+        for fault in record["faults"]:
+            print(f"fault at {fault['at_seconds']:.2f} s: {fault['what']}")
     print(f"exit={status} late={late:.2f} seconds={seconds:.2f}")
     sys.exit(status)
+
+
+def is_due_to_freeze(process, rank, job, since_start):
+    """Returns at the moment that FREEZE names, if it means this host. The leader is asked for two seconds before."""
+
+    def runs_until(moment):
+        try:
+            process.wait(max(0, moment - since_start()))
+        except subprocess.TimeoutExpired:
+            return True
+        return False
+
+    who, _, moment = os.environ.get("FREEZE", "").partition("@")
+    if who == "leader" and runs_until(float(moment) - 2):
+        who = str(json.loads(subprocess.check_output([THRESH, "status", "--json", *job]))["leader"])
+    return who == rank and runs_until(float(moment))
+
+
+def await_end_of_neighbour(peers, rank):
+    """A host that is killed refuses connections, which would tell the others more than a lost one does."""
+    addresses = Path(peers[1:]).read_text().split() if peers.startswith("@") else peers.split(",")
+    host, port = addresses[int(rank) - 1].rsplit(":", 1)
+    with contextlib.suppress(ConnectionRefusedError):
+        while True:
+            with contextlib.suppress(TimeoutError, ConnectionResetError):
+                socket.create_connection((host.strip("[]"), int(port)), timeout=2).close()
+            time.sleep(2)
+    time.sleep(2)
+
+
+def first_rank(record):
+    return str(min(node["node"] for node in record["per_node"]))
 
 
 def load(path):
