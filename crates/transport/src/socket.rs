@@ -93,14 +93,24 @@ pub fn forgo_read_ahead(stream: &mut Stream) {
 ///
 /// A step of a large team ends with one small packet on each of many thousands of connections, and no later packet
 /// reveals the loss of one of those. The whole team then waits for that time-out. On a slow path the measured round trip
-/// still decides. Kernels before 6.15 refuse the option, which costs only time.
+/// still decides. Kernels before 6.15 refuse these options, which costs only time.
+///
+/// A host that is starved of its cores both delays and drops packets, and TCP would then leave the link idle for many seconds
+/// after the host has recovered. So the greatest time-out is the least that the kernel allows. That alone would also have
+/// TCP give a connection up after a few seconds, in place of the usual quarter of an hour.
 #[cfg(target_os = "linux")]
 fn retransmit_soon(tcp: &TcpStream) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
     const TCP_RTO_MIN_US: libc::c_int = 45;
-    let microseconds: libc::c_int = 20_000;
-    let (value, size) = ((&raw const microseconds).cast(), size_of_val(&microseconds) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and the call only reads the `size` bytes of `microseconds`.
-    unsafe { libc::setsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size) };
+    let set = |option, value: libc::c_int| {
+        let size = size_of_val(&value) as libc::socklen_t;
+        // SAFETY: the descriptor is open, and the call only reads the `size` bytes of `value`.
+        unsafe { libc::setsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, option, (&raw const value).cast(), size) == 0 }
+    };
+    set(TCP_RTO_MIN_US, 20_000);
+    if set(TCP_RTO_MAX_MS, 1000) {
+        set(libc::TCP_USER_TIMEOUT, 15 * 60_000);
+    }
 }
 
 /// Takes CUBIC for congestion control on a host whose default is BBR, if that is permitted.
