@@ -32,6 +32,8 @@ use crate::stage::Stage;
 const SAMPLE: Phase = Phase::named("sample");
 /// A bucket of this many windows takes about a megabyte.
 const WINDOWS_PER_BUCKET: u64 = 20_000;
+/// The windows for one bucket are sent once they take so many bytes. One alone is hardly larger than the head of its message.
+const MESSAGE_BYTES: usize = 200;
 
 /// What is kept of the sample, for correcting the rounds and for the report.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,8 +52,8 @@ pub(crate) fn choose(context: &Context, memo: &SampleMemo) -> Result<(Series, Op
     }
     let choose = |()| {
         let sampling = Sampling::new(summary.kmers(CENTRE_LENGTH));
-        let (spectra, sketch) = sample(context, sampling, memo)?;
-        Ok((series(&spectra), Some(Sample { sampling, sketch, spectra })))
+        let finish = |(spectra, sketch)| (series(&spectra), Some(Sample { sampling, sketch, spectra }));
+        context.team.reduce_and_finish(sample(context, sampling, memo)?, merge, finish)
     };
     Stage::first(context, ())
         .then("choose the rounds", key_options(options), choose)
@@ -112,6 +114,7 @@ fn with_facts<T>(
     judge(&ReadFacts { reads: reads.summary.reads, pairs, mates, occurrences, sampled_spectrum })
 }
 
+/// Gives this node's part of the sample.
 fn sample(context: &Context, sampling: Sampling, memo: &SampleMemo) -> Result<(Spectra, Sketch)> {
     context.enter(0, SAMPLE);
     let (team, sampled) = (context.team, memo.sampled_by_team(context)?);
@@ -120,7 +123,7 @@ fn sample(context: &Context, sampling: Sampling, memo: &SampleMemo) -> Result<(S
     };
     context.scan_reads(|number| !sampled.contains(number), Finder::default, find)?;
     let expected = context.reads.summary.kmers(CENTRE_LENGTH) / sampling.one_in();
-    team.all_reduce(count_windows(team, &memo.windows(), expected)?, merge)
+    count_windows(team, &memo.windows(), expected)
 }
 
 /// One thread's tools for finding windows.
@@ -143,7 +146,7 @@ pub(crate) fn count_windows(team: &Team, found: &Windows, expected: u64) -> Resu
     let count = |bucket| {
         let mut windows = Vec::new();
         buckets.drain(bucket, |bytes| {
-            windows.extend(bytes.as_chunks().0.iter().map(Window::from_bytes));
+            windows.extend(Window::unpack_all(bytes));
             Result::<()>::Ok(())
         })?;
         Ok((Spectra::of(&mut windows), Sketch::of(&windows)))
@@ -169,14 +172,18 @@ fn send_to_owners(team: &Team, found: &Windows, buckets_per_node: u64) -> Result
     let named = team.all_reduce(counts, CentreCounts::merge)?;
     let (buckets, nodes) = (Arc::new(Buckets::new(buckets_per_node as usize, team.pool())), team.size() as u64);
     team.exchange_into(buckets.clone(), |post| {
+        let send = |place: u64, message: &[u8]| post.send((place % nodes) as usize, place / nodes, message);
+        let mut messages = vec![Vec::new(); (nodes * buckets_per_node) as usize];
         found.try_for_each(|encoded| {
-            let centre = Window::from_bytes(encoded).centre();
-            let place = thresh_dna::mix(centre.into()) % (nodes * buckets_per_node);
-            if named.is_too_frequent(centre) {
-                return Ok(());
+            let window = Window::from_bytes(encoded);
+            let place = thresh_dna::mix(window.centre().into()) % (nodes * buckets_per_node);
+            let message = &mut messages[place as usize];
+            if !named.is_too_frequent(window.centre()) {
+                window.pack(message);
             }
-            post.send((place % nodes) as usize, place / nodes, encoded)
-        })
+            if message.len() < MESSAGE_BYTES { Ok(()) } else { send(place, message).map(|()| message.clear()) }
+        })?;
+        (0..).zip(messages).filter(|it| !it.1.is_empty()).try_for_each(|(place, message)| send(place, &message))
     })?;
     Ok(buckets)
 }
@@ -261,7 +268,9 @@ mod tests {
                     found.append(&encoded, team.pool()).unwrap();
                 }
             }
-            send_to_owners(team, &found, 1).unwrap().bytes(0) / Window::BYTES
+            let (buckets, mut windows) = (send_to_owners(team, &found, 1).unwrap(), 0);
+            buckets.scan(0, |bytes| windows += Window::unpack_all(bytes).count()).unwrap();
+            windows
         });
         assert_eq!(received.iter().sum::<usize>(), MOST_CENTRE_OCCURRENCES);
     }

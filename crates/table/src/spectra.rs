@@ -85,7 +85,27 @@ impl Window {
         usize::from(self.radius) < GREATEST_RADIUS
     }
 
-    /// The form in which it is sent.
+    /// Appends the form in which it is sent, which has only the bases within its radius.
+    pub fn pack(&self, out: &mut Vec<u8>) {
+        out.extend(self.centre.to_le_bytes());
+        out.push(self.radius);
+        self.arms.iter().for_each(|arm| out.extend(&arm.to_le_bytes()[..usize::from(self.radius).div_ceil(4)]));
+    }
+
+    /// Gives all the windows that have been [packed](Window::pack) into some bytes.
+    pub fn unpack_all(mut bytes: &[u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let (&[centre @ .., radius], rest) = bytes.split_first_chunk::<5>()?;
+            let (length, mut arms) = (usize::from(radius).div_ceil(4), [[0; 16]; 2]);
+            bytes = rest;
+            for arm in &mut arms {
+                arm[..length].copy_from_slice(bytes.split_off(..length)?);
+            }
+            Some(Self { centre: u32::from_le_bytes(centre), radius, arms: arms.map(u128::from_le_bytes) })
+        })
+    }
+
+    /// The form in which it is kept.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [self.radius; Self::BYTES];
         bytes[..32].copy_from_slice(self.arms.map(u128::to_le_bytes).as_flattened());
@@ -268,13 +288,13 @@ mod tests {
         (0..letters.len()).for_each(|at| packed[at / 4] |= thresh_dna::base_of(letters[at]).unwrap() << (at % 4 * 2));
 
         for sampling in [u32::MAX, u32::MAX / 50].map(|greatest_hash| Sampling { greatest_hash }) {
-            let mut windows = Vec::new();
+            let mut sent = Vec::new();
             let keep = |window: Window| {
-                windows.push(Window::from_bytes(&window.to_bytes()));
+                Window::from_bytes(&window.to_bytes()).pack(&mut sent);
                 Ok::<_, ()>(())
             };
             Window::find_all(Stretches { packed: &packed, spans: &spans }, sampling, keep).unwrap();
-            let spectra = Spectra::of(&mut windows);
+            let spectra = Spectra::of(&mut Vec::from_iter(Window::unpack_all(&sent)));
             for k in [15, 17, 31, 33, 63, 65, 67, 95, 125, 127] {
                 assert!(spectra.at(k).at_least(2) > 0);
                 assert_eq!(*spectra.at(k), naive_spectrum(&reads, sampling, k), "at k={k}");

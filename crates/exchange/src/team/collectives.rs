@@ -228,7 +228,7 @@ impl Team {
         let (result, encoded) = match grid.parent(rank) {
             Some(parent) => {
                 self.send_value(parent, step, &postcard::to_stdvec(&value).expect("values can be encoded"));
-                let encoded = self.receive_value(parent)?;
+                let encoded = self.receive_from_parent(grid, step, parent)?;
                 (decode(parent, &encoded)?, encoded)
             }
             None => {
@@ -237,7 +237,7 @@ impl Team {
                 (result, encoded)
             }
         };
-        grid.children(rank).for_each(|child| self.send_value(child, step, &encoded));
+        self.send_to_children(grid, step, encoded);
         self.end_step("reduce");
         Ok(result)
     }

@@ -6,6 +6,7 @@ mod beside;
 mod collectives;
 mod conversation;
 mod dealing;
+mod fan_out;
 mod riders;
 mod sharing;
 
