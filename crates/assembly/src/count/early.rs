@@ -5,7 +5,8 @@
 //! reached all bins exactly once, or the team is interrupted and the bins are dropped.
 //!
 //! Nothing is counted here. The first round [takes the bins over](HeadStart::resume) as inboxes that lack the other batches, but only
-//! if it has the same k, and every batch that was sent is among the job's final ones. Otherwise it begins afresh.
+//! if it has the same k, and every batch that was sent is among the job's final ones. Otherwise it begins afresh. That round may be a later
+//! team's, which then lacks only the bins of the members that it has lost.
 
 use std::io;
 use std::sync::Arc;
@@ -67,10 +68,9 @@ pub struct HeadStart {
     plan: Arc<Plan>,
     /// Those of each wave, after their shards.
     bins: Vec<(Vec<u32>, Bins)>,
-    /// The batches that this member has sent: at first their places among those that it has read, and then their numbers in the job.
-    /// It is `None` if one of them has none.
-    sent: Option<Vec<usize>>,
-    /// The frames and the bytes that they have taken.
+    /// The batches that have been sent: at first the places of this member's among those that it has read, and then the numbers of all.
+    sent: Vec<usize>,
+    /// The frames and the bytes that this member's have taken.
     traffic: (u64, u64),
 }
 
@@ -192,7 +192,7 @@ impl EarlyStart<'_> {
             })
         })?;
         let Arrivals { bins, .. } = Arc::into_inner(arrivals).expect("the step is over");
-        let (sent, after) = (Some(sent.into_inner()), team.gauges().sent());
+        let (sent, after) = (sent.into_inner(), team.gauges().sent());
         Ok(HeadStart { plan: Arc::new(plan), bins, sent, traffic: (after.0 - before.0, after.1 - before.1) })
     }
 
@@ -207,12 +207,15 @@ type Inboxes = Vec<(Vec<u32>, Arc<Inbox>)>;
 
 impl HeadStart {
     /// Once all reads are saved, this is told the number of each batch that this member has read, if it is one of the job's.
-    pub fn numbered(self, number_of: impl Fn(usize) -> Option<usize>) -> Self {
-        Self { sent: self.sent.and_then(|sent| sent.into_iter().map(number_of).collect()), ..self }
+    /// It gives nothing unless all that the team has sent are, once each. The whole team must call this.
+    pub fn numbered(self, team: &Team, number_of: impl Fn(usize) -> Option<usize>) -> Result<Option<Self>> {
+        let own: Option<Vec<usize>> = self.sent.iter().copied().map(number_of).collect();
+        let all = team.all_reduce(own, |a, b| Some([a?, b?].concat()))?;
+        let are_distinct = |all: &Vec<usize>| FixedBitSet::from_iter(all.iter().copied()).count_ones(..) == all.len();
+        Ok(all.filter(are_distinct).map(|sent| Self { sent, ..self }))
     }
 
     /// Gives the plan and the inboxes with which a round at `k` goes on, if it can, and whether most batches are still to be sent.
-    /// The whole team must call this.
     pub(super) fn resume(self, input: &Input, k: usize) -> Result<Option<(Arc<Plan>, Inboxes, bool)>> {
         let (context, guess) = (input.context, self.plan.k());
         context.progress.note_scatter(self.bins.iter().map(|it| it.1.bytes()).sum(), self.traffic.0, self.traffic.1);
@@ -221,12 +224,9 @@ impl HeadStart {
             log(format!("the k-mers that were sent during the reading, at k={guess}, are not those that are counted"));
             return Ok(None);
         }
-        let sent = context.team.all_reduce(self.sent, |a, b| Some([a?, b?].concat()))?;
-        let had = FixedBitSet::from_iter(sent.iter().flatten().copied());
-        if sent.is_none_or(|sent| sent.len() > had.count_ones(..)) {
-            return Ok(None);
-        }
-        log(format!("{} of {} batches were sent during the reading", had.count_ones(..), context.reads.batches));
+        let had = FixedBitSet::from_iter(self.sent);
+        let by = if context.tuning.follows_another_team { " by an earlier team" } else { "" };
+        log(format!("{} of {} batches were sent during the reading{by}", had.count_ones(..), context.reads.batches));
         let resume = |(shards, bins)| Ok((shards, Arc::new(Inbox::resumed(bins, input.batches(), &had)?)));
         let lacks_most = 2 * had.count_ones(..) < context.reads.batches;
         Ok(Some((self.plan, self.bins.into_iter().map(resume).collect::<Result<_>>()?, lacks_most)))

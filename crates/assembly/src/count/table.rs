@@ -37,7 +37,7 @@ pub(crate) struct Table {
     /// Each inbox, with those of its shards that have not been counted yet.
     pub(super) inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
     pub(super) sealed: BTreeMap<u32, Sealed>,
-    /// What the present team has scattered during the reading, for the next round.
+    /// What has been scattered during the reading, for the next round.
     pub(super) head_start: Option<HeadStart>,
 }
 
@@ -156,7 +156,8 @@ impl Table {
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         // The jobs that are worth a trial are also those that gain from waves, and have the memory for them.
         // A fault drops what is held for later waves, though. And after a long head start they would only tie all hosts to the slowest.
-        let in_waves = match lacks_most {
+        // In a later team, some members may have no head start.
+        let in_waves = match lacks_most.filter(|_| !context.tuning.follows_another_team) {
             Some(lacks_most) => lacks_most,
             None => !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?,
         };

@@ -35,6 +35,8 @@ pub struct Tables {
     served_round: Cell<Option<RoundSpec>>,
     /// The table of the round that is under way. The next round replaces it.
     current: RefCell<Table>,
+    /// The digest of the reads that its head start is of.
+    early_reads: Cell<u64>,
 }
 
 /// The shards from which one node answers lookups.
@@ -67,9 +69,12 @@ impl Tables {
         self.served.take();
     }
 
-    /// Gives the next round what this team has scattered early, or takes back what an earlier one has.
-    pub fn set_head_start(&self, head_start: Option<HeadStart>) {
-        self.current.borrow_mut().head_start = head_start;
+    /// Gives the next round what this team has scattered early of the reads with some digest. What an earlier team has scattered
+    /// of the same reads serves too.
+    pub fn set_head_start(&self, reads: u64, new: Option<HeadStart>) {
+        let (head_start, are_same) =
+            (&mut self.current.borrow_mut().head_start, self.early_reads.replace(reads) == reads);
+        *head_start = new.or(head_start.take().filter(|_| are_same));
     }
 
     /// The round whose table is served, if there is one.

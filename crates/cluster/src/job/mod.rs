@@ -60,7 +60,6 @@ struct Pooled {
 /// Runs the job as far as this team can take it.
 pub(crate) fn run(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache) -> Result<()> {
     let result = run_steps(context, bindings, cache);
-    cache.pooled.tables.set_head_start(None);
     // An error of this node's own may mean that something which it has spilled cannot be read back.
     if matches!(result, Err(Interrupted::Local(_))) {
         cache.pooled = Pooled::default();
@@ -88,7 +87,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     reporter.have_all_reads();
     node.attempts.fetch_add(1, Relaxed);
     let reads = if spec.options.single { reads.unpaired() } else { reads };
-    cache.pooled.tables.set_head_start(head_start.filter(|_| !reads.is_unpaired));
+    cache.pooled.tables.set_head_start(reads.manifest, head_start.filter(|_| !reads.is_unpaired));
     let _unforeseen = set_aside(Some(&reads))?;
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), context.open_checkpoints()?);
     reporter.hand_over(true);

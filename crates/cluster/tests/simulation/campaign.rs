@@ -21,6 +21,7 @@ const ORDER: &str = "THRESH_SIMULATION_ORDER";
 /// The entry in a tally that shows whether seeds still draw the same jobs and faults.
 pub const CHECKSUM_OF_DRAWS: &str = "checksum of the jobs and faults";
 pub const HEAD_STARTS: &str = "rounds that went on from an early scatter";
+pub const LATER_HEAD_STARTS: &str = "rounds that went on from the early scatter of an earlier team";
 pub const TAKEOVERS: &str = "readers whose files were taken over";
 pub const WRONG_GUESSES: &str = "early scatters at another k";
 const VERDICT_MARK: &str = "verdict: ";
@@ -307,6 +308,7 @@ fn count_late_readers(judge: &Arc<Judge>) {
         fn on_event(&self, event: &tracing::Event, _: tracing_subscriber::layer::Context<S>) {
             let line = format!("{event:?}");
             self.0.count(HEAD_STARTS, usize::from(line.contains("batches were sent") && !line.contains(" 0 of ")));
+            self.0.count(LATER_HEAD_STARTS, usize::from(line.contains("by an earlier team")));
             self.0.count(TAKEOVERS, usize::from(line.contains("take over its files")));
             self.0.count(WRONG_GUESSES, usize::from(line.contains("are not those that are counted")));
         }

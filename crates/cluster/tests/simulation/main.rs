@@ -111,7 +111,13 @@ fn seeds_with_regrouped_reads_keep_every_promise() {
 fn seeds_that_begin_during_the_reading_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..120);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::LateReaders);
-    for what in [campaign::HEAD_STARTS, campaign::TAKEOVERS, "faults in phase ingest", "faults in phase scatter"] {
+    for what in [
+        campaign::HEAD_STARTS,
+        campaign::LATER_HEAD_STARTS,
+        campaign::TAKEOVERS,
+        "faults in phase ingest",
+        "faults in phase scatter",
+    ] {
         assert!(seeds.clone().count() < 120 || tally.get(what).is_some_and(|&times| times > 0), "no {what}");
     }
 }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use thresh_assembly::{EarlyStart, HeadStart};
-use thresh_exchange::{Result, Sink};
+use thresh_exchange::{Result, Sink, Team};
 use thresh_reads::Summary;
 use thresh_rules::CENTRE_LENGTH;
 use thresh_rules::library::GivenAs;
@@ -53,11 +53,11 @@ impl OwnBatches {
 pub(super) struct Begun(HeadStart, OwnBatches);
 
 impl Begun {
-    /// The `reads` must be complete and reconciled, so that the store lists just the job's version of each batch.
-    pub fn numbered(self, reads: &Reads, store: &Store) -> HeadStart {
+    /// The `reads` must be complete and reconciled, so that the store lists just the job's version of each batch. The whole team must call this.
+    pub fn numbered(self, team: &Team, reads: &Reads, store: &Store) -> Result<Option<HeadStart>> {
         let (Self(head_start, own), held) = (self, reads.held_numbers());
         let own = own.0.into_inner();
-        head_start.numbered(|index| {
+        head_start.numbered(team, |index| {
             let (version, _) = own[index];
             held.get(&version.id).copied().filter(|_| store.digest(version.id) == Some(version.digest))
         })

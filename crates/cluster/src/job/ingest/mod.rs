@@ -5,7 +5,7 @@
 //!
 //! A batch from a client is synced before it is acknowledged. A batch from a file can be made again, so the job goes on
 //! while it is being synced, and only publishing waits for the sync. Nor does the job wait while lost replicas of such batches
-//! are restored, unless their file is gone or the job is to keep them.
+//! are restored, unless it is to keep them, or their file is gone and losses keep coming.
 
 mod assign;
 mod batch_writer;
@@ -143,12 +143,16 @@ impl Ingest<'_> {
                 let unreadable = BTreeSet::from_iter(unreadable.map(|(source, _)| source.id));
                 // Other sources may take hours, and a file that has been read may be deleted meanwhile.
                 let read_early = BTreeSet::from_iter(complete().filter(|_| !is_complete).map(|(source, _)| source.id));
+                // Once all is read, those of a file that is gone only come first. They arrive no sooner if the team stands idle.
+                let is_restored_at_once = is_complete && ambiguity.is_none() && !self.member.is_under_churn;
                 let is_urgent = |it: &mut Lacking| {
+                    let source = &it.version.id.source;
                     let is_file_at_risk =
-                        [&unreadable, &read_early].iter().any(|all| all.contains(&it.version.id.source));
+                        read_early.contains(source) || unreadable.contains(source) && !is_restored_at_once;
                     it.is_streamed || it.would_be_lost || is_file_at_risk || self.config.spec.keep_state
                 };
                 lacking = std::mem::take(&mut reconciled.to_replicate);
+                lacking.sort_by_key(|it| !unreadable.contains(&it.version.id.source));
                 targets.extend(lacking.iter().flat_map(|it| it.targets.clone()));
                 self.batch_writer().restore(lacking.extract_if(.., is_urgent).collect())?;
                 if reconciled.totals.has_forgotten || self.compare_files(&sources, &inventories, &reconciled, cache)? {
@@ -172,7 +176,7 @@ impl Ingest<'_> {
                     let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);
                     self.finish_saving(lacking, targets, replicas.iter().map(|it| it.bytes).max().unwrap_or(0));
                     let reads = number_batches(&sources, &replicas, reconciled, provenance);
-                    let head_start = begun.map(|it| it.numbered(&reads, self.store));
+                    let head_start = begun.map_or(Ok(None), |it| it.numbered(team, &reads, self.store))?;
                     return Ok((reads, head_start));
                 }
             }
