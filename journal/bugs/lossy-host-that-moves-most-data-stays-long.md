@@ -39,5 +39,5 @@ In seed 1021 the host was left out at 17.4 s by the log's clock, and now is at 1
 delays heartbeats 7.9 s. Neither was tried on congested jobs, and bold rules have lost there before. Doubting a host that moves four times as much as the others gave only 16.2 s.
 
 With both mends, seeds 5000 to 5099 of the first scenario pass, and so do 199 of the seeds 5000 to 5199 of `links_that_the_job_itself_fills_cost_no_host`.
-Seed 5040 fails with "it does not end" in the first epoch, as it does without the mends. Its cause has not been looked for.
+Seed 5040 failed with "it does not end" in the first epoch, for [another cause](../cheap-losses.md#two-seeds-of-the-simulator).
 A full link can delay heartbeats too, so a sound host that is waited for through a long exchange may now be doubted. Neither mend has run on separate hosts.

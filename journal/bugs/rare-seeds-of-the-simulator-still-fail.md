@@ -33,7 +33,7 @@
 | 12010009, 27016491 | The job succeeds, but other nodes fail with "stopped by a client" | The first member of a serving team of two is cut off for good, and serves alone. A stop [reaches the paused side too](stop-leaves-cut-off-nodes-to-ask-for-a-retry.md) |
 | 43044360, 13013252, 9020060, 61102144 | A peer exits with 1, though a retry could work | It [misses the crash of the others](cut-off-node-asks-for-a-retry-that-cannot-work.md). `a_peer_that_misses_the_crash_of_the_others_asks_for_a_retry` scripts that |
 | 51017370 | A client gets no answer for 34 s | Four of six nodes have moved. It finds relays for three of them, and none for the fourth. By reading, each try makes one search among three nodes, and the tries grow longer. No fix was tried |
-| 61031236 | A node has not exited 190 s after the success, with a pause limit of 150 s | It is cut off, and has a failing disk and an OUT of its own. After 30 s it goes on alone, and only then does its pause limit begin. By the log, that is renewed once, and has 12 s left. No fix was tried |
+| 61031236 | A node has not exited 190 s after the success, with a pause limit of 150 s | It is cut off, and has a failing disk and an OUT of its own. After 30 s it goes on alone, and only then does its pause limit begin. That was renewed once. [Mended](../cheap-losses.md#two-seeds-of-the-simulator) |
 | 61034575 | A sound host is left out | Its link to a lossy leader fails a check. By reading, a tie spares the leader. Breaking the tie by [delayed heartbeats](lossy-hosts-connection-is-renewed-in-vain.md) did not change this seed, and was undone |
 | 61104659 | The job waits for a client | Four of five disks are lost, and with them every record of a closing. The fifth node had left before it. By the log, the job is right to wait, and the simulated user sends nothing again since no batch is lost |
 | 73002096 | A serving job has written its results, and a node fails with "stopped by a client" | Its two nodes are cut apart before they have confirmed the results, and the job pauses. A stop then arrives, as in 13025370. No fix was tried |

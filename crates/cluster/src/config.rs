@@ -119,10 +119,14 @@ impl JobSpec {
     }
 
     fn routing_on_hosts(&self) -> Routing {
+        self.routing.on_hosts(self.peers.len(), self.nodes_per_host())
+    }
+
+    /// The most nodes that share one, by their addresses.
+    pub(crate) fn nodes_per_host(&self) -> usize {
         let mut hosts: Vec<&str> = self.peers.iter().map(|peer| host_part(peer)).collect();
         hosts.sort_unstable();
-        let nodes_per_host = hosts.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1);
-        self.routing.on_hosts(self.peers.len(), nodes_per_host)
+        hosts.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1)
     }
 
     /// The fewest copies with which a batch counts as saved.

@@ -46,7 +46,7 @@ use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
 use crate::protocol::holdings::{Holdings, have_all_reads};
 use crate::protocol::job_state::{Outcome, hosts_in};
-use crate::protocol::messages::{GATHERING, heartbeat_interval};
+use crate::protocol::messages::{GATHERING, heartbeat_interval, raft_interval};
 use crate::protocol::raft::{GroupId, LastTeam, Presence};
 use crate::protocol::{Request, Response};
 use crate::source::hash_of;
@@ -294,7 +294,8 @@ impl Discovery {
             generation: newest.generation + 1,
             founder: self.config.incarnation,
             // Raft gives up on a heartbeat that is not answered within the interval.
-            heartbeat_interval: heartbeat_interval(nodes).max(SLOWEST_HEARTBEAT.min(2 * round_trip)),
+            heartbeat_interval: raft_interval(nodes, self.config.spec.nodes_per_host())
+                .max(SLOWEST_HEARTBEAT.min(2 * round_trip)),
             is_minority: is_lenient && !poll.are_most_here(),
         };
         self.raft.found(group, voters).await;

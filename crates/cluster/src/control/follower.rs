@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use thresh_exchange::Scheduler;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -24,7 +25,7 @@ use crate::config::Config;
 use crate::out;
 use crate::platform::Network;
 use crate::protocol::holdings::Holdings;
-use crate::protocol::job_state::{JobManifest, Outcome, STOPPED, Success};
+use crate::protocol::job_state::{JobKey, JobManifest, Outcome, STOPPED, Success};
 use crate::protocol::messages::{
     Handover, Heartbeat, Hello, JobUpdate, Past, Phase, Report, State, heartbeat_interval,
 };
@@ -57,6 +58,8 @@ pub(crate) struct Follower {
     pub heartbeats_sent: AtomicU64,
     /// Where the contigs are, once a leader has declared the success, as it or another node has told this one.
     pub success: watch::Sender<Option<Success>>,
+    /// The job whose success this node has last found in its OUT. That may have been drawn anew without it.
+    pub job_found_in_out: Mutex<Option<JobKey>>,
     /// See [`Report::is_superseded`].
     pub is_superseded: AtomicBool,
     pub network: Arc<dyn Network>,
@@ -118,6 +121,15 @@ impl Contact {
             .filter(|(_, time)| !self.is_leader_gone && time.elapsed() < answer_limit(config))
             .map(|(route, _)| route.to)
     }
+}
+
+/// What a heartbeat is to bring.
+#[derive(Clone, Copy, PartialEq)]
+enum Asked {
+    Report,
+    Hello,
+    /// See [`Response::IntroduceBriefly`].
+    HelloWithout((u64, u64)),
 }
 
 fn answer_limit(config: &Config) -> Duration {
@@ -292,7 +304,8 @@ impl Follower {
         let mut search = Search::new(&self.config, self.manifest.last_voters(), last.map(|route| route.to));
 
         let (mut reports, mut syncs) = (self.progress.state_changes(), self.manifest.watch_synced());
-        let mut calls: FuturesUnordered<_> = usual.iter().map(|&route| self.send_heartbeat(route, false)).collect();
+        let mut calls: FuturesUnordered<_> =
+            usual.iter().map(|&route| self.send_heartbeat(route, Asked::Report)).collect();
         let mut asked = usual.clone();
         let mut next_try = began + last.map_or(Duration::ZERO, |_| answer_limit(&self.config));
         let (mut retry, mut other_version, mut has_met_other_secret) = (STAGGER / 128, None, false);
@@ -319,7 +332,11 @@ impl Follower {
                             return Err(self.progress.report().published.map_or(Outcome::Refused(reason), Outcome::Published));
                         }
                         Ok(Response::Introduce) => {
-                            calls.push(self.send_heartbeat(route, true));
+                            calls.push(self.send_heartbeat(route, Asked::Hello));
+                            continue;
+                        }
+                        Ok(Response::IntroduceBriefly(shared)) => {
+                            calls.push(self.send_heartbeat(route, Asked::HelloWithout(shared)));
                             continue;
                         }
                         Ok(Response::Advancing(_)) => leaderless.reset(),
@@ -340,7 +357,7 @@ impl Follower {
                 }
                 // The leader hears of these changes at once, without waiting for the answer to the last heartbeat.
                 () = async { tokio::select! { biased; _ = reports.changed() => {}, _ = syncs.changed() => {} } } => {
-                    calls.extend(usual.intersection(&asked).map(|&route| self.send_heartbeat(route, false)));
+                    calls.extend(usual.intersection(&asked).map(|&route| self.send_heartbeat(route, Asked::Report)));
                 }
                 () = sleep_until(next_try) => {
                     let mut caller = None;
@@ -348,7 +365,7 @@ impl Follower {
                     // A node whose answer is still awaited is passed over. But a caller may have left the address that was asked.
                     let unasked = || (0..=search.voters.len()).map(|_| search.next()).find(|&it| asked.insert(it));
                     if let Some(route) = caller.or_else(unasked) {
-                        calls.push(self.send_heartbeat(route, false));
+                        calls.push(self.send_heartbeat(route, Asked::Report));
                     }
                     next_try = Instant::now() + STAGGER;
                 }
@@ -409,7 +426,8 @@ impl Follower {
         Ok(())
     }
 
-    async fn send_heartbeat(&self, route: Route, with_hello: bool) -> (Route, io::Result<Response>) {
+    async fn send_heartbeat(&self, route: Route, asked: Asked) -> (Route, io::Result<Response>) {
+        let with_hello = asked != Asked::Report;
         if with_hello {
             self.look_for_ip(route.via.unwrap_or(route.to)).await;
         }
@@ -434,6 +452,7 @@ impl Follower {
             real_out: self.config.real_out,
             audience: thresh_files::Audience::of_results(),
             manifest: self.manifest.latest(),
+            omitted_version: None,
             view: known.view.clone(),
             past: match (self.config.lacks_folder, self.config.is_first_process) {
                 (lacks_folder, _) if self.store.has_gaps() => {
@@ -470,7 +489,7 @@ impl Follower {
             address: self.config.address().to_owned(),
             addresses: self.rpc.addresses.digest(),
             number: 1 + self.heartbeats_sent.fetch_add(1, Relaxed),
-            hello,
+            hello: if let Asked::HelloWithout(shared) = asked { hello.map(|it| it.abridged(shared)) } else { hello },
             hello_bytes: self.hello_bytes(),
             is_forwarded: route.via.is_some(),
             report,
@@ -527,8 +546,13 @@ impl Follower {
     async fn find_success_in_out(&self) -> Option<Success> {
         // A result that was there from the start shows nothing, since the command may be meant for the next sample.
         let (config, job) = (self.config.clone(), self.own_job().filter(|_| self.config.published.is_none())?);
-        let find = move || out::find_success(&config, out::job_to_look_for(&config, &job));
-        timeout(OVERDUE, self.scheduler.offload(find)).await.ok()?
+        let find = move || {
+            let key = out::job_to_look_for(&config, &job);
+            Some((key, out::find_success(&config, key)?))
+        };
+        let (key, success) = timeout(OVERDUE, self.scheduler.offload(find)).await.ok()??;
+        *self.job_found_in_out.lock() = Some(key);
+        Some(success)
     }
 
     /// A node cannot tell whether the others have crashed or have finished without it, so it gives advice for both.

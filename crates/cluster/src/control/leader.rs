@@ -199,32 +199,39 @@ impl Leader {
     }
 
     /// Takes a heartbeat, and has its sender introduce itself in its turn if need be.
-    pub async fn heartbeat(&self, heartbeat: Heartbeat) -> Response {
-        let Heartbeat { node, incarnation, foreign_version, hello_bytes, .. } = heartbeat;
-        if heartbeat.hello.is_some() {
+    pub async fn heartbeat(&self, mut heartbeat: Box<Heartbeat>) -> Response {
+        let Heartbeat { node, incarnation, foreign_version, hello_bytes, sources_version, .. } = *heartbeat;
+        let has_hello = heartbeat.hello.is_some();
+        if has_hello {
             self.invitations.note_hello(node);
         }
+        heartbeat.hello = heartbeat.hello.and_then(|hello| hello.completed_from(self.job_update.borrow().as_ref()));
+        let shared = || {
+            let latest = self.job_update.borrow().as_ref().map(|it| (it.job, it.sources_version));
+            latest.filter(|&(_, version)| !has_hello && sources_version == Some(version))
+        };
         let is_known = |term: &mut Term| term.coordinator.is_introduced(node, incarnation, foreign_version);
         let is_invited = self.invitations.await_turn(node, hello_bytes, || self.in_office(is_known) == Some(false));
         match self.answer_heartbeat(heartbeat).await {
+            Some(Response::Introduce) if let Some(shared) = shared() => Response::IntroduceBriefly(shared),
             Some(Response::Introduce) if !is_invited.await => self.not_leader(),
             answer => answer.unwrap_or_else(|| self.not_leader()),
         }
     }
 
     /// The answer is held back until there is news or a heartbeat interval has passed. There is none unless this node leads.
-    async fn answer_heartbeat(&self, heartbeat: Heartbeat) -> Option<Response> {
+    async fn answer_heartbeat(&self, heartbeat: Box<Heartbeat>) -> Option<Response> {
         let (mut job_update, interval) =
             (self.job_update.subscribe(), heartbeat_interval(self.config.spec.peers.len()));
         if self.raft.group().is_some_and(|group| group.leader().is_none()) {
             // An election may be under way, and this node may win it.
             let _ = timeout(TICK, async { drop(job_update.wait_for(Option::is_some).await) }).await;
         }
-        let Heartbeat { node, incarnation, version, sources_version, addresses, .. } = heartbeat;
+        let Heartbeat { node, incarnation, version, sources_version, addresses, .. } = *heartbeat;
         let address = heartbeat.address.clone();
         let taken = self.in_office(|term| {
             self.messages.fetch_add(1, Relaxed);
-            term.coordinator.on_heartbeat(self.now(), heartbeat).map(|effects| term.queue(effects))
+            term.coordinator.on_heartbeat(self.now(), *heartbeat).map(|effects| term.queue(effects))
         });
         match taken? {
             Err(rejection) => return Some(rejection),

@@ -140,7 +140,7 @@ impl Progress {
             let mut links = BTreeMap::from_iter(self.inflows());
             let is_at_work = report.state == State::Working && self.team.lock().0.strong_count() > 0;
             // While a link's thread waits for the disk, the program may wait for that link. It is then held up by no other node.
-            let is_spilling = self.team.lock().0.upgrade().is_some_and(|team| team.pool().is_writing());
+            let is_spilling = self.pool.is_writing();
             // Calls to former members may stay open for a while, but nobody waits for them.
             let members = self.team.lock().1.clone();
             for (node, owed, taken) in

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::Node;
 use crate::control::coordinator::Event;
+use crate::protocol::messages::Heartbeat;
 use crate::protocol::{Durability, Purpose, Request, Response};
 use crate::rpc::{self, CALL_LIMIT, Caller};
 use crate::source::{BatchId, BatchVersion, Source, SourceId};
@@ -40,7 +41,6 @@ impl Node {
     }
 
     async fn answer(self: Arc<Self>, purpose: Purpose, request: Request, caller: Caller) -> Response {
-        let context = &self.context;
         if let Purpose::CallsForOut { node, digest } = purpose
             && self.follower.manifest.inspect(|it| it.has_other_out(node, digest)) == Some(true)
         {
@@ -51,6 +51,27 @@ impl Node {
         }
         self.follower.note_caller(&request);
         match request {
+            Request::Heartbeat(heartbeat) => self.answer_heartbeat(heartbeat).await,
+            // A leader always has a heartbeat of each node in hand, and must not keep room for the largest answer with each.
+            request => Box::pin(self.answer_other(purpose, request, caller)).await,
+        }
+    }
+
+    async fn answer_heartbeat(&self, heartbeat: Box<Heartbeat>) -> Response {
+        // Another group has finished the job, so the sender may be meant for the next.
+        if self.follower.success.borrow().is_some() && self.status().is_some_and(|it| it.outcome.is_none()) {
+            return Response::NotLeader(None);
+        }
+        match self.leader.heartbeat(heartbeat).await {
+            Response::NotLeader(None) if self.follower.contact.borrow().knows_of_crash => Response::LeaderCrashed,
+            answer => answer,
+        }
+    }
+
+    async fn answer_other(self: Arc<Self>, purpose: Purpose, request: Request, caller: Caller) -> Response {
+        let context = &self.context;
+        match request {
+            Request::Heartbeat(_) => unreachable!("it has been answered"),
             Request::Ping => Response::Done,
             Request::Incarnation => Response::Incarnation(context.config.incarnation),
             Request::Echo(bytes) => Response::Echo(bytes),
@@ -70,16 +91,6 @@ impl Node {
             Request::Raft { group, to, request } => {
                 Response::Raft(Box::new(self.raft.answer(group, to, *request).await))
             }
-            // Another group has finished the job, so the sender may be meant for the next.
-            Request::Heartbeat(_)
-                if self.follower.success.borrow().is_some() && self.status().is_some_and(|it| it.outcome.is_none()) =>
-            {
-                Response::NotLeader(None)
-            }
-            Request::Heartbeat(heartbeat) => match self.leader.heartbeat(*heartbeat).await {
-                Response::NotLeader(None) if self.follower.contact.borrow().knows_of_crash => Response::LeaderCrashed,
-                answer => answer,
-            },
             Request::Succeeded { from, job, success } if self.follower.own_job().is_some_and(|own| own.job == job) => {
                 self.follower.success.send_replace(Some(success));
                 self.ending.acknowledge(from).await

@@ -128,6 +128,7 @@ impl Node {
             contact,
             heartbeats_sent: 0.into(),
             success: watch::Sender::default(),
+            job_found_in_out: Default::default(),
             is_superseded: false.into(),
             network: platform.network.clone(),
             ip: Default::default(),
@@ -247,7 +248,8 @@ impl Node {
             let limit =
                 if config.spec.keep_state { self.context.job_update.borrow().view.disk_timeout() } else { LINGER };
             let _ = timeout(limit, self.follower.manifest.note_success(peers.len())).await;
-            let job = out::job_to_look_for(config, &self.follower.manifest.latest().unwrap_or_default());
+            let job = *self.follower.job_found_in_out.lock();
+            let job = job.unwrap_or_else(|| self.follower.manifest.latest().unwrap_or_default().key());
             outcome = out::finish(config, job, success);
         } else if self.follower.manifest.inspect(|it| it.arguments.awaits_mending()) == Some(true) {
             // Only the manifest can tell the next command that it may name mended files.

@@ -26,6 +26,12 @@ pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
     Duration::from_millis(nodes.max(250) as u64)
 }
 
+/// The least time between the heartbeats of Raft, which takes seven to replace a leader. They go to only four nodes, so they need
+/// grow less with the job than the others, unless its nodes crowd one machine.
+pub(crate) fn raft_interval(nodes: usize, nodes_per_host: usize) -> Duration {
+    heartbeat_interval(nodes_per_host.max(nodes * 2 / 5))
+}
+
 /// What a process knows of its node's earlier processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Past {
@@ -69,6 +75,8 @@ pub(crate) struct Hello {
     pub streams_of_results: BTreeMap<String, Vec<crate::SourceChecksum>>,
     /// What it knows of the job, from earlier leaders or from its disk.
     pub manifest: Option<JobManifest>,
+    /// The version of the sources and arguments of that, if they have been [left out](Self::abridged).
+    pub omitted_version: Option<u64>,
     /// The latest view that this process has been sent, if any.
     pub view: View,
     pub past: Past,
@@ -90,6 +98,27 @@ pub(crate) struct Hello {
     pub has_published: bool,
     /// How a client has asked the job to end, if an earlier leader has told it so.
     pub stop: Option<Stop>,
+}
+
+impl Hello {
+    /// Leaves out the sources and arguments if they are of this job and version. They grow with the job, and a new leader would
+    /// otherwise be sent them by every node.
+    pub fn abridged(mut self, (job, version): (u64, u64)) -> Self {
+        if let Some(manifest) = self.manifest.as_mut().filter(|it| (it.job, it.sources_version()) == (job, version)) {
+            (manifest.sources, manifest.arguments) = Default::default();
+            self.omitted_version = Some(version);
+        }
+        self
+    }
+
+    /// Undoes that. It gives nothing unless the leader's `latest` update has what is left out.
+    pub fn completed_from(mut self, latest: Option<&JobUpdate>) -> Option<Self> {
+        if let Some((manifest, version)) = self.manifest.as_mut().zip(self.omitted_version.take()) {
+            let latest = latest.filter(|it| (it.job, it.sources_version) == (manifest.job, version))?;
+            (manifest.sources, manifest.arguments) = latest.sources.clone().zip(latest.arguments.clone())?;
+        }
+        Some(self)
+    }
 }
 
 /// The use of one or more links.

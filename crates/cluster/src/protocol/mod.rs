@@ -187,6 +187,9 @@ pub(crate) enum Response {
     LeaderCrashed,
     /// The leader does not know this process, which should send its heartbeat again with a hello.
     Introduce,
+    /// The same, but the leader has this job and [version](JobManifest::sources_version), so the hello may be
+    /// [abridged](messages::Hello::abridged).
+    IntroduceBriefly((u64, u64)),
     JobUpdate(Box<JobUpdate>),
     Presence(Box<Presence>),
     Raft(Box<RaftResponse>),

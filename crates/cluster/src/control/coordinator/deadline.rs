@@ -69,6 +69,12 @@ impl Deadline {
         (self.stillness, self.fruitless) = Default::default();
     }
 
+    /// Takes the report with which the leader's own node has come. To get as far as that again is no progress.
+    pub fn note_earlier_work(&mut self, report: &Report) {
+        self.furthest.position = self.furthest.position.max(report.position);
+        self.furthest.batches = self.furthest.batches.max(report.batches);
+    }
+
     pub fn note_client(&mut self, now: Duration) {
         self.client_seen = now;
     }

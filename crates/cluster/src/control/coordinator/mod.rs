@@ -147,6 +147,9 @@ impl Coordinator {
             let manifest = self.roster.add(&heartbeat, hello);
             self.adoption.note_arrival(&self.roster, manifest);
             self.check_membership(node);
+            if node == self.roster.config.node {
+                self.deadline.note_earlier_work(&heartbeat.report);
+            }
             // Others may only have been slow to find this leader, but the former one was silent before the election too.
             if self.roster.former_leader == Some(node) {
                 self.liveness.note_return(node, now);

@@ -118,6 +118,7 @@ impl Leader {
     fn heartbeat_of(&self, node: usize, report: Report, manifest: Option<JobManifest>) -> Heartbeat {
         let location = Location { host: format!("host{node}"), rack: None };
         let hello = Some(Hello {
+            omitted_version: None,
             ip: None,
             unconfirmed_streams: Vec::new(),
             has_lost_record: false,
