@@ -31,4 +31,4 @@ So a new team begins well within 1.5 s, though each has a sixth of a core for it
 | Pinging all links more often | On 1,000 hosts of one core that is 2,000 frames a second each way |
 
 **Limits.** If one of a node's watchers is lost with it, it is missed by the old rule. So are all nodes of a team that relays, where many share each host.
-Raft's heartbeats also slow down beyond 250 nodes, so a team of 1,000 takes about 7 s to replace a silent leader (by reading).
+Raft's heartbeats also slow down beyond 250 nodes, so a team of 1,000 takes about 7 s to replace a silent leader (by reading). That has since been [cut to 2.8 s](cheap-losses.md).

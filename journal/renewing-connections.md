@@ -18,7 +18,7 @@ That way takes a quarter of the link's time-out and a second, so 3.2 s on 240 ho
 
 | Option | Why it was or was not chosen |
 |---|---|
-| Only wait longer, and cap TCP's back-off with `TCP_RTO_MAX_MS` | It keeps the epoch, but a stall of 10 s still costs 10, and a reset is not covered. With a new connection after one second the cap has nothing left to do. Waiting stayed as the fallback |
+| Only wait longer, and cap TCP's back-off with `TCP_RTO_MAX_MS` | It keeps the epoch, but a stall of 10 s still costs 10, and a reset is not covered. With a new connection after one second the cap has nothing left to do. Waiting stayed as the fallback. The cap [came later](cheap-losses.md), for starved hosts |
 | A frame holds its part of the send budget until it is acknowledged | It needs no memory, and renewing would always be possible. But the budget is 8 MB on 64 hosts and 30 MB on 240, while the kernel holds 64 MB more. So far less could be under way, and acknowledgements would need frames of their own and an argument against deadlock. Not built |
 | Keep the ciphertext that the kernel has not had acknowledged | It is the least to keep, but lies below what the simulator replaces. Not built |
 | **Keep frames in a 24th of the pool, and forget the oldest** | Acknowledgements ride in each header, and nothing ever waits for them. The frames that matter are the newest, since the older ones are in the peer's kernel. If too little was kept, a stall is waited out for up to four time-outs while the peer answers, and a reset ends the epoch |
