@@ -94,14 +94,10 @@ fn seeds_with_shards_in_groups_keep_every_promise() {
     campaign::run_all(campaign::chosen_seeds().unwrap_or(2000..2100).collect(), &Run::GroupedShards);
 }
 
-/// This seed is among the [rare ones](rare_seeds_are_expected_to_fail). It fails in the sample, before any read is regrouped.
-const SOUND_RELAY_IS_LEFT_OUT: u64 = 76;
-
 #[test]
 fn seeds_with_regrouped_reads_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..150);
-    let others = seeds.clone().filter(|&seed| seed != SOUND_RELAY_IS_LEFT_OUT);
-    let tally = campaign::run_all(others.collect(), &Run::Regrouped);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Regrouped);
     for phase in schedule::PHASES_WITH_REGROUPED_READS.iter().filter(|_| seeds.clone().count() >= 150) {
         assert!(tally.get(&format!("faults in phase {phase}")).is_some_and(|&times| times > 0), "no fault in {phase}");
     }
@@ -392,7 +388,6 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(61_102_144, &Run::Copies, "promise 5: node 5 fails");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
-    expect_failure(SOUND_RELAY_IS_LEFT_OUT, &Run::Regrouped, "a host that was given no fault is left out");
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
     expect_failure(75_029_760, &Run::Paired, "no progress");
     expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");
