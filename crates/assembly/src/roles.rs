@@ -14,6 +14,7 @@ use thresh_rules::long_reads::LongReads;
 use thresh_rules::{Options, hifi};
 
 use crate::context::Context;
+use crate::hifi::choice::are_better_alone;
 use crate::reads::{BatchStore, Lane, Reads};
 use crate::stage::digest;
 
@@ -31,6 +32,8 @@ pub struct SplitReads<'a> {
     /// It has the lanes of which any reads are withheld.
     withheld: LaneTotals,
     counted: Summary,
+    /// The totals of the short reads, if the long ones take their place.
+    unused: Option<Summary>,
 }
 
 impl<'a> SplitReads<'a> {
@@ -38,7 +41,7 @@ impl<'a> SplitReads<'a> {
     pub fn new(given: &'a Context<'a>) -> Result<Self> {
         let (lanes, counted) = (given.reads.lanes.to_vec(), given.reads.summary.clone());
         let (rule, options) = (LongReads::AS_GIVEN, given.options.clone());
-        let mut reads = Self { given, rule, options, lanes, withheld: LaneTotals::new(), counted };
+        let mut reads = Self { given, rule, options, lanes, withheld: LaneTotals::new(), counted, unused: None };
         if !given.options.unitigs {
             reads.withhold(|role| !role.is_counted())?;
             reads.withhold_long_among_ordinary()?;
@@ -59,16 +62,40 @@ impl<'a> SplitReads<'a> {
         Ok(reads)
     }
 
+    /// The same reads with the long ones in the place of the short ones, if those give better contigs alone. The whole team must call
+    /// this. It takes no step unless the reads are long enough for that.
+    pub fn long_reads_instead(&self) -> Result<Option<Self>> {
+        let (long, mut withheld, mut counted) =
+            (self.lanes_of(GivenAs::LongReads), self.withheld.clone(), Summary::default());
+        long.iter().flat_map(|lane| withheld.remove(lane)).for_each(|own| counted.merge(&own));
+        let options = self.given.options.clone();
+        counted.pairs = 0;
+        if !hifi::applies(&options, 0, counted.bases, counted.long_stretches()) || !are_better_alone(&self.context())? {
+            return Ok(None);
+        }
+        // No stage of such a job asks for mate pairs, so that role keeps the lanes of short reads out of sight.
+        let mut lanes = self.lanes.clone();
+        for (number, lane) in lanes.iter_mut().enumerate().filter(|it| !withheld.contains_key(&it.0)) {
+            lane.given_as = if long.contains(&number) { GivenAs::Ordinary } else { GivenAs::MatePairs };
+        }
+        Ok(Some(Self { options, lanes, withheld, counted, unused: Some(self.counted.clone()), ..*self }))
+    }
+
+    /// The bases of the short reads whose place the long ones have taken.
+    pub(crate) fn unused_bases(&self) -> u64 {
+        self.unused.as_ref().map_or(0, |it| it.bases)
+    }
+
     /// The context in which stages see only the reads that are counted.
     pub fn context(&self) -> Context<'_> {
         let reads = Reads { lanes: &self.lanes, ..self.given.reads.clone() };
         let all = Context { reads, withheld: None, node: self.given.node.clone(), ..*self.given };
-        if self.withheld.is_empty() {
+        if self.withheld.is_empty() && self.unused.is_none() {
             return all;
         }
         // The stages see neither of these, and yet what they save depends on both.
         let roles = Vec::from_iter(self.withheld.keys().map(|&lane| (lane, self.lanes[lane].given_as)));
-        let digest = digest(&(all.reads.digest, roles, all.options.min_contig_len));
+        let digest = digest(&(all.reads.digest, roles, all.options.min_contig_len, self.unused.is_some()));
         let reads = Reads { digest, summary: &self.counted, store: self, ..all.reads };
         Context { reads, withheld: Some(self), options: &self.options, ..all }
     }
@@ -136,8 +163,18 @@ impl<'a> SplitReads<'a> {
 
 impl BatchStore for SplitReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
-        if !self.role_of(number).is_counted() {
-            return Ok(Batch::from_reads([b""; 0], false));
+        let nothing = || Batch::from_reads([b""; 0], false);
+        if self.unused.is_some() && self.role_of(number) == GivenAs::Ordinary {
+            let (batch, given_as) = (
+                self.given.reads.store.get(number)?,
+                self.given.reads.lanes[self.given.reads.lane_of(number)].given_as,
+            );
+            return Ok(match self.rule.least_len(given_as, batch.is_paired()) {
+                Some(0) if !batch.is_paired() => batch,
+                least => least.map_or_else(nothing, |least| batch.with_lengths(least..)),
+            });
+        } else if self.unused.is_some() || !self.role_of(number).is_counted() {
+            return Ok(nothing());
         }
         let batch = self.given.reads.store.get(number)?;
         Ok(self.least_in(number, &batch).map(|least| batch.shorter_than(least)).unwrap_or(batch))

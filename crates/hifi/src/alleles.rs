@@ -9,6 +9,7 @@ use thresh_rules::hifi::purge::{Stated, purged, seeks_alleles};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all, together};
 
 use crate::graph::{Layout, gathered};
+use crate::reads::by_id;
 use crate::records::{Of, join};
 
 /// The compressed bases of the drafts for each word of their markers.
@@ -36,7 +37,7 @@ impl Layout {
         if !seeks_alleles(options) {
             return Ok(self);
         }
-        let (homes, reads) = (self.reads.homes, &self.reads.reads);
+        let (homes, reads) = (&self.reads.homes, &self.reads.reads);
         let ([shares], [span]) = together(team, [homes.layout(team, self.reads.summary.reads)], |[channel]| {
             let spans = channel.map((0..).zip(&self.drafts).collect(), |(number, draft), outbox| {
                 draft.shares(number).try_for_each(|share| outbox.send(homes.of(share.vertex.read()), &Of(share)))?;
@@ -47,7 +48,7 @@ impl Layout {
         let layout = BucketLayout::for_words(team, span / SPAN_PER_WORD);
         let (_, markers) = all_to_all(team, layout, shares.non_empty(), |home, outbox| {
             let reads = reads[home].read()?;
-            let find = homes.index(&reads);
+            let find = by_id(&reads);
             shares.take(home)?.records::<Of<Share>>().try_for_each(|Of(share)| {
                 let markers = share.markers(&Vec::from_iter(find(share.vertex.read()).tokens()));
                 markers.into_iter().try_for_each(|(key, marker)| outbox.send_by_hash(key, &(key, Of(marker))))

@@ -2,63 +2,64 @@
 
 use foldhash::HashMap;
 use thresh_exchange::{Result, Team};
+use thresh_rules::Options;
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
-use thresh_rules::hifi::tiles::Voter;
-use thresh_rules::hifi::{Depth, ReadId, Vertex};
+use thresh_rules::hifi::{Depth, Read, ReadId, Vertex, span};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, all_to_all, together};
 
 use crate::Watcher;
 use crate::index::Index;
-use crate::partners::Mapped;
 use crate::read_set::ReadSet;
-use crate::reads::{Homes, ReadsSummary};
-use crate::records::{Flat, Keyed, Of, Source, take_all, write_all};
+use crate::reads::{Dealer, Reads, ReadsSummary};
+use crate::records::{Flat, Keyed, Of, Stored, Tag, take_all, write_all};
 
-/// The words in the arcs of a read, for choosing the kind of exchange.
-const WORDS_FOR_READ: u64 = 40;
+/// The words in the arcs and the tokens of a read, for choosing the kind of exchange.
+const WORDS_FOR_READ: u64 = 60;
 
 /// What a thread may use without asking the pool.
 const THREAD_BYTES: u64 = 8 << 20;
 
-/// A read, and what its overlaps have shown.
+/// A read, and what its overlaps have shown. Those are the notes of its record.
 pub(crate) struct Found {
-    pub id: ReadId,
-    pub weight: u32,
-    pub source: Source,
-    /// As it would vote by itself.
-    pub voter: Voter,
-    support: u32,
-    containers: Vec<Container>,
-    arcs: Vec<(Vertex, Arc)>,
+    pub read: Read,
+    pub tag: Tag,
+    overlaps: Overlaps,
 }
 
 impl Record<'_> for Found {
     fn write(&self, out: &mut Vec<Word>) {
-        (Of((self.id, self.weight)), self.source, Of(self.voter), u64::from(self.support)).write(out);
-        write_all(&self.containers, out);
-        write_all(&self.arcs, out);
+        let (Overlaps { containers, support, contained, arcs }, mut notes) = (&self.overlaps, Vec::new());
+        u64::from(*support).write(&mut notes);
+        write_all(containers, &mut notes);
+        write_all(&Vec::from_iter(contained.chunks(2).map(|two| (two[0], two[two.len() - 1]))), &mut notes);
+        write_all(arcs, &mut notes);
+        Stored::write_new(&self.read, self.tag, &notes, out);
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let (Of((id, weight)), source, Of(voter), support): (_, _, _, u64) = Record::take(words);
-        Self { id, weight, source, voter, support: support as u32, containers: take_all(words), arcs: take_all(words) }
+        let stored = Stored::take(words);
+        let notes = &mut stored.notes();
+        let (support, containers) = (u64::take(notes) as u32, take_all(notes));
+        let contained = take_all::<(u32, u32)>(notes).into_iter().flat_map(<[_; 2]>::from).collect();
+        let overlaps = Overlaps { containers, support, contained, arcs: take_all(notes) };
+        Self { read: stored.read(), tag: stored.tag(), overlaps }
     }
 }
 
 impl Found {
     /// Its longest container among some reads.
     pub fn container_among(&self, is_among: impl Fn(ReadId) -> bool) -> Option<Container> {
-        self.containers.iter().copied().find(|it| is_among(it.vertex.read()))
+        self.overlaps.containers.iter().copied().find(|it| is_among(it.vertex.read()))
     }
 }
 
 /// The corrected reads, and what is known of each.
 pub(crate) struct Overlapped {
     pub summary: ReadsSummary,
-    pub homes: Homes,
-    /// The [`Stored`](crate::records::Stored) reads of each of this node's homes.
+    pub homes: Dealer,
+    /// The [`Stored`] reads of each of this node's homes that no other contains.
     pub reads: Vec<RecordList>,
     /// [`Found`] reads, of any homes.
     pub found: Vec<RecordList>,
@@ -84,32 +85,42 @@ pub struct Layout {
     pub(crate) memory: thresh_pool::Reservation,
 }
 
-/// Finds the overlaps of the reads, and reduces their graph.
-pub fn overlap(team: &Team, index: Index, watcher: &dyn Watcher) -> Result<Reduced> {
-    let (summary, homes, contained) = (index.summary, index.homes, ReadSet::new(index.summary.ids));
-    let depth = Depth::of(&index.spectrum);
-    let Mapped { lists: found, reads } = index.map(team, watcher, |read, source, matches, out| {
-        let overlaps = read.overlaps(matches, depth);
-        let own = (!overlaps.containers.is_empty()).then_some(&read.id);
-        overlaps.contained.iter().chain(own).for_each(|&id| contained.insert(id));
-        let Overlaps { support, containers, arcs, .. } = overlaps;
-        Found { id: read.id, weight: read.weight, source, voter: read.voter(None), support, containers, arcs }
-            .write(out);
+impl Index {
+    /// Finds the overlaps of all reads, and notes them with each.
+    pub fn overlap(self, team: &Team, watcher: &dyn Watcher) -> Result<Reads> {
+        let depth = Depth::of(&self.spectrum);
+        self.map(team, watcher, |read, tag, matches, out| {
+            Found { read: read.clone(), tag, overlaps: read.overlaps(matches, depth) }.write(out);
+        })
+    }
+}
+
+/// Reduces the graph of the reads' overlaps.
+pub fn reduce(team: &Team, Reads { lists: found, summary }: Reads) -> Result<Reduced> {
+    let (homes, contained) = (Dealer::of_homes(team, summary), ReadSet::new(summary.ids));
+    team.map(found.iter().collect(), |list| {
+        for Found { read, overlaps, .. } in Found::read_all(&list.read()?) {
+            let own = (!overlaps.containers.is_empty()).then_some(&read.id);
+            overlaps.contained.iter().chain(own).for_each(|&id| contained.insert(id));
+        }
+        Ok(())
     })?;
     let (contained, to_homes) = (contained.of_team(team)?, homes.layout(team, WORDS_FOR_READ * summary.reads));
-    let ([nodes, arcs], []) = together(team, [to_homes; 2], |[nodes, arcs]| {
+    let ([reads, nodes, arcs], []) = together(team, [to_homes; 3], |[reads, nodes, arcs]| {
         arcs.map(found.iter().collect(), |list, arcs| {
-            let send = |nodes: &mut Outbox| {
-                Found::read_all(&list.read()?).try_for_each(|read| send_home(&read, &contained, homes, nodes, arcs))
+            let mut send = |reads: &mut Outbox, nodes: &mut Outbox| {
+                Found::read_all(&list.read()?)
+                    .try_for_each(|it| send_home(&it, &contained, &homes, (reads, nodes, arcs)))
             };
-            nodes.with_outbox(send)
+            reads.with_outbox(|reads| nodes.with_outbox(|nodes| send(reads, nodes)))
         })?;
         Ok([])
     })?;
+    let reads = reads.into_lists(team)?;
     let (parts, onward) = all_to_all(team, to_homes, nodes.indices(), |home, outbox| {
         let part =
             Part::new(nodes.take(home)?.records().map(|Of(node)| node), arcs.take(home)?.records().map(|Of(arc)| arc));
-        part.tell_neighbours(homes, outbox)?;
+        part.tell_neighbours(&homes, outbox)?;
         let mut words = Vec::new();
         write_all(&part.nodes, &mut words);
         write_all(&part.arcs, &mut words);
@@ -131,14 +142,20 @@ pub fn overlap(team: &Team, index: Index, watcher: &dyn Watcher) -> Result<Reduc
 }
 
 /// Sends a read's weight to its container, or else the read itself and its arcs to their homes.
-fn send_home(read: &Found, contained: &ReadSet, homes: Homes, nodes: &mut Outbox, arcs: &mut Outbox) -> Result<()> {
-    let Found { id, weight, voter, support, .. } = *read;
+fn send_home(
+    found: &Found,
+    contained: &ReadSet,
+    homes: &Dealer,
+    (reads, nodes, arcs): (&mut Outbox, &mut Outbox, &mut Outbox),
+) -> Result<()> {
+    let (&Read { id, weight, .. }, support) = (&found.read, found.overlaps.support);
     if contained.contains(id) {
-        let container = read.container_among(|id| !contained.contains(id)).map(|it| it.vertex.read());
+        let container = found.container_among(|id| !contained.contains(id)).map(|it| it.vertex.read());
         return container.map_or(Ok(()), |id| nodes.send(homes.of(id), &Of(Node { id, span: 0, weight, support: 0 })));
     }
-    nodes.send(homes.of(id), &Of(Node { id, span: voter.span, weight, support }))?;
-    let among_nodes = read.arcs.iter().filter(|(_, arc)| !contained.contains(arc.to.read()));
+    reads.send_written(homes.of(id), |out| Stored::write_new(&found.read, found.tag, &[], out))?;
+    nodes.send(homes.of(id), &Of(Node { id, span: span(&found.read.tokens), weight, support }))?;
+    let among_nodes = found.overlaps.arcs.iter().filter(|(_, arc)| !contained.contains(arc.to.read()));
     let mut mirrored = among_nodes.flat_map(|&(from, arc)| [(from, arc), arc.mirrored(from)]);
     mirrored.try_for_each(|arc| arcs.send(homes.of(arc.0.read()), &Of(arc)))
 }
@@ -176,7 +193,7 @@ impl Part {
     }
 
     /// Sends the arcs of each vertex to the homes of those that lead to it.
-    fn tell_neighbours(&self, homes: Homes, outbox: &mut Outbox) -> Result<()> {
+    fn tell_neighbours(&self, homes: &Dealer, outbox: &mut Outbox) -> Result<()> {
         for (node, is_reversed) in self.nodes.iter().flat_map(|node| [(node, false), (node, true)]) {
             let vertex = Vertex::new(node.id, is_reversed);
             let onward: Onward =
@@ -205,12 +222,17 @@ impl Reduced {
     }
 
     /// Lays it out. The other nodes go on at once.
-    pub fn lay_out(self, team: &Team) -> Result<Layout> {
+    pub fn lay_out(self, team: &Team, options: &Options) -> Result<Layout> {
         let of_first = |number: u64| if team.rank() == 0 { number as usize } else { 0 };
         let memory = team.pool().reserve(of_first(self.bytes()))?;
         let (nodes, arcs) =
             (gathered(&self.inboxes[0], of_first(self.nodes))?, gathered(&self.inboxes[1], of_first(self.arcs))?);
-        Ok(Layout { drafts: Graph::new(nodes, arcs).lay_out(), reads: self.reads, is_ploidy_doubtful: false, memory })
+        Ok(Layout {
+            drafts: Graph::new(nodes, arcs).lay_out(options),
+            reads: self.reads,
+            is_ploidy_doubtful: false,
+            memory,
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use thresh_shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordList, 
 
 use crate::Watcher;
 use crate::lists::Lists;
-use crate::reads::{Homes, Reads, ReadsSummary};
+use crate::reads::{Dealer, Reads, ReadsSummary};
 use crate::records::{Of, Stored, halves, join, write_all};
 
 /// A seed's key, and one of its places.
@@ -24,7 +24,7 @@ pub struct Index {
     pub spectrum: Spectrum,
     pub(crate) round: Round,
     pub(crate) summary: ReadsSummary,
-    pub(crate) homes: Homes,
+    pub(crate) homes: Dealer,
     /// The [`Stored`] reads of each of this node's homes.
     pub(crate) reads: Vec<RecordList>,
     /// For each of those, a word for each seed that occurs more than once: its read, its place in that, and its count.
@@ -43,7 +43,7 @@ pub(crate) struct Places {
 impl Index {
     /// Counts the seeds of a round.
     pub fn new(team: &Team, Reads { lists, summary }: Reads, round: Round, watcher: &dyn Watcher) -> Result<Self> {
-        let (homes, layout) = (Homes::new(team, summary), BucketLayout::for_words(team, 2 * summary.words));
+        let (homes, layout) = (Dealer::of_homes(team, summary), BucketLayout::for_words(team, 2 * summary.words));
         let ([reads, occurrences], [sent]) =
             together(team, [homes.layout(team, summary.words), layout], |[to_homes, to_owners]| {
                 let sent = to_owners.map(lists, |list, outbox| {
@@ -63,7 +63,7 @@ impl Index {
             })?;
         let reads = reads.into_lists(team)?;
         let (counted, counts) = all_to_all(team, homes.layout(team, sent), occurrences.indices(), |bucket, outbox| {
-            count(team, &occurrences, bucket, homes, outbox)
+            count(team, &occurrences, bucket, &homes, outbox)
         })?;
         let (buckets, totals): (_, Vec<_>) = counted.into_iter().unzip();
         let merge = |mut all: (Spectrum, u64), more: (Spectrum, u64)| {
@@ -81,7 +81,7 @@ fn count(
     team: &Team,
     inbox: &Inbox,
     bucket: usize,
-    homes: Homes,
+    homes: &Dealer,
     outbox: &mut Outbox,
 ) -> Result<(Vec<RecordList>, (Spectrum, u64))> {
     let (mut counts, mut all, mut recurring) = (HashMap::<u64, u64>::default(), Lists::default(), Lists::default());

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `reads` | Whoever scans a batch, and the owner of each read's hash | The tokens, at 4 bytes for 115 bases |
 //! | `index` | The read's *home*, which follows from its id, and the owner of each seed's key | The tokens, 16 bytes for each seed, and 8 back |
-//! | `partners` | The owner of each *group*: the reads that have the same least seed of one copy | Each list of places and each partner, once for a bucket of groups |
+//! | `partners` | The owner of each *group*: the reads that have the same least seed of one copy, and later the same least neighbour | Each list of places and each partner, once for a bucket of groups |
 //! | `graph` | The homes, and then the first node | The arcs, and of each vertex its list for each neighbour |
 //! | `alleles` | The homes, the owners of the markers and of the sections, and then the first node | 32 bytes for each token of the drafts, twice |
 //! | `tiles` | The homes, whoever scans a batch, and the owner of each tile | Each read's bases, once |
@@ -28,9 +28,9 @@ mod records;
 mod tiles;
 
 pub use crate::contigs::{Spelt, spell};
-pub use crate::graph::{Layout, Reduced, overlap};
+pub use crate::graph::{Layout, Reduced, reduce};
 pub use crate::index::Index;
-pub use crate::reads::{Collector, Reads, ReadsSummary};
+pub use crate::reads::{Collector, Reads, ReadsSummary, bases_of};
 pub use crate::tiles::Tiles;
 
 /// Follows the work of one node, and checks what must be conserved.

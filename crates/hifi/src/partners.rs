@@ -1,7 +1,9 @@
 //! Brings each read together with its partners.
 //!
 //! Reads of one place have nearly the same partners. So those with the same least seed of one copy are a *group*, and a bucket of
-//! groups fetches each partner once. No result depends on the groups. The partners still come to many times the reads, so they are
+//! groups fetches each partner once. From the second round on, a group is the reads with one *label*: the least id among their
+//! neighbours, and then among those of their neighbours. No result depends on the groups.
+//! The partners still come to many times the reads, so they are
 //! fetched in *waves*, each of which fits the pool.
 
 use foldhash::HashMap;
@@ -14,8 +16,8 @@ use thresh_shuffle::{Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, Reco
 use crate::Watcher;
 use crate::index::{Index, Places};
 use crate::lists::Lists;
-use crate::reads::{Homes, Reads};
-use crate::records::{Keyed, Of, Source, Stored, halves, join};
+use crate::reads::{Dealer, Reads, by_id};
+use crate::records::{Keyed, Of, Stored, Tag, halves, join};
 
 /// The reads in a bucket of groups.
 const BUCKET_READS: u64 = 128;
@@ -41,7 +43,11 @@ struct Groups {
 }
 
 /// The hash that picks the bucket of a read's group.
-fn group_of(read: ReadId, counted: &[Counted], Depth(depth): Depth) -> u64 {
+fn group_of(stored: Stored, counted: &[Counted], Depth(depth): Depth) -> u64 {
+    let read = stored.id();
+    if let Some(label) = stored.tag().label {
+        return mix(label.into());
+    }
     let badness =
         |count: u32| if count < depth / 2 { u32::MAX - count } else { (2 * count / (3 * depth + 1) + 1).ilog2() };
     let Some(least) = counted.iter().min_by_key(|it| (badness(it.count), it.seed.key)) else { return mix(read.into()) };
@@ -60,7 +66,7 @@ impl Groups {
     }
 
     /// Asks the homes for all reads that a bucket needs. Gives their number.
-    fn ask(&self, team: &Team, bucket: usize, homes: Homes, outbox: &mut Outbox) -> Result<u64> {
+    fn ask(&self, team: &Team, bucket: usize, homes: &Dealer, outbox: &mut Outbox) -> Result<u64> {
         let (mut wanted, own) = (foldhash::HashSet::default(), self.layout.bucket_id(team.rank(), bucket));
         let mut want = |id: ReadId| if wanted.insert(id) { outbox.send(homes.of(id), &join(id, own)) } else { Ok(()) };
         self.for_each(bucket, |Keyed(Of((id, _)), _), hits| {
@@ -103,7 +109,8 @@ fn choose(
 ) -> Result<u64> {
     let (mut counts, mut thinned) = (Vec::from_iter(counts.records::<u64>()), 0);
     counts.sort_unstable();
-    for read in Stored::read_all(reads).map(Stored::read) {
+    for stored in Stored::read_all(reads) {
+        let read = stored.read();
         let own = counts[counts.partition_point(|&word| halves(word).0 < read.id)..].iter().map(|&word| halves(word));
         let counted = Vec::from_iter(own.take_while(|it| it.0 == read.id).map(|(_, rest)| {
             let position = rest as usize >> 17;
@@ -112,7 +119,7 @@ fn choose(
         }));
         match round.weight(&read, &counted, depth) {
             Some(weight) => {
-                visit(group_of(read.id, &counted, depth), Keyed(Of((read.id, weight)), depth.choose(&counted, round)))?
+                visit(group_of(stored, &counted, depth), Keyed(Of((read.id, weight)), depth.choose(&counted, round)))?
             }
             None => thinned += 1,
         }
@@ -120,33 +127,23 @@ fn choose(
     Ok(thinned)
 }
 
-/// What [`Index::map`] leaves.
-pub(crate) struct Mapped {
-    /// What the work has written.
-    pub lists: Vec<RecordList>,
-    /// The [`Stored`] reads of each home, as they were.
-    pub reads: Vec<RecordList>,
-}
-
 impl Index {
     /// Corrects all reads.
     pub fn correct(self, team: &Team, watcher: &dyn Watcher) -> Result<Reads> {
-        let (ids, round, depth) = (self.summary.ids, self.round, Depth::of(&self.spectrum));
-        let Mapped { lists, .. } = self.map(team, watcher, |read, source, matches, out| {
-            Some(read.corrected(matches, round, depth))
-                .filter(Read::is_usable)
-                .inspect(|it| Stored::write_new(it, source, out));
-        })?;
-        Reads::new(team, lists, ids)
+        let (round, depth) = (self.round, Depth::of(&self.spectrum));
+        self.map(team, watcher, |read, tag, matches, out| {
+            let corrected = Some(read.corrected(matches, round, depth)).filter(Read::is_usable);
+            corrected.inspect(|it| Stored::write_new(it, tag, &[], out));
+        })
     }
 
-    /// Gives `work` each read that thinning leaves, with its matches, on some node. It appends whole records.
+    /// Gives `work` each read that thinning leaves, with its matches, on some node. It appends what is left of the read.
     pub(crate) fn map(
         self,
         team: &Team,
         watcher: &dyn Watcher,
-        work: impl Fn(&Read, Source, &[Match], &mut Vec<Word>) + Sync,
-    ) -> Result<Mapped> {
+        work: impl Fn(&Read, Tag, &[Match], &mut Vec<Word>) + Sync,
+    ) -> Result<Reads> {
         let Self { spectrum, round, summary, homes, reads, counts, places } = self;
         let (depth, words) = (Depth::of(&spectrum), WORDS_FOR_READ * summary.reads);
         let layout = BucketLayout::with_buckets(team, (summary.reads / BUCKET_READS) as usize / team.size())
@@ -170,7 +167,7 @@ impl Index {
         let groups = Groups { layout, depth, members: members.into_lists(team)?, places };
         let buckets = Vec::from_iter(0..groups.members.len());
         let ([asked], [wanted, room]) = together(team, [homes.layout(team, words)], |[to_homes]| {
-            let wanted = to_homes.map(buckets.clone(), |bucket, outbox| groups.ask(team, bucket, homes, outbox))?;
+            let wanted = to_homes.map(buckets.clone(), |bucket, outbox| groups.ask(team, bucket, &homes, outbox))?;
             Ok([wanted.into_iter().sum(), team.pool().limit() / size_of::<Word>() as u64 / team.size() as u64])
         })?;
         let (asked, fetched_words) = (asked.into_lists(team)?, wanted * summary.words.div_ceil(summary.reads.max(1)));
@@ -181,7 +178,7 @@ impl Index {
         let (mut lists, mut done) = (Vec::new(), 0);
         for wave in 0..waves {
             let is_now = |group: BucketId| group as usize % layout.buckets_per_node % waves == wave;
-            let inbox = fetch(team, (homes, &reads, &asked), layout.with_volume(team, fetched_words), is_now)?;
+            let inbox = fetch(team, (&reads, &asked), layout.with_volume(team, fetched_words), is_now)?;
             let now = Vec::from_iter(buckets.iter().copied().skip(wave).step_by(waves));
             let results = team.for_each(now.len(), <(Lists, u64)>::default, |(lists, done), task| {
                 let bucket = inbox.take(now[task])?;
@@ -190,10 +187,11 @@ impl Index {
                 groups.for_each(now[task], |Keyed(Of((id, weight)), chosen), hits| {
                     let stored = fetched.reads[&id].0;
                     let read = Read { weight, ..stored.read() };
-                    let matches =
-                        hifi::matches(&read.tokens, (&chosen, round.seed_len), &hits, |it| fetched.tokens_of(it));
+                    let matches = hifi::matches(&read.tokens, (&chosen, round), &hits, |it| fetched.tokens_of(it));
                     *done += 1;
-                    lists.push(team, |out| work(&read, stored.source(), &matches, out))
+                    let neighbours = matches.iter().filter_map(|it| it.neighbour(depth));
+                    let labels = neighbours.flat_map(|it| [it, fetched.reads[&it].0.tag().label.unwrap_or(id)]);
+                    lists.push(team, |out| work(&read, Tag { label: labels.min(), ..stored.tag() }, &matches, out))
                 })?;
                 watcher.advance();
                 Ok(())
@@ -203,20 +201,21 @@ impl Index {
         }
         let done = team.all_reduce(done, |a, b| a + b)?;
         watcher.verify("the reads that met their partners, with the thinned ones,", done + thinned, summary.reads)?;
-        Ok(Mapped { lists, reads })
+        drop(reads);
+        Reads::new(team, lists, summary.ids)
     }
 }
 
 /// Sends the reads that some buckets of groups have asked for.
 fn fetch(
     team: &Team,
-    (homes, reads, asked): (Homes, &[RecordList], &[RecordList]),
+    (reads, asked): (&[RecordList], &[RecordList]),
     to_groups: BucketLayout,
     is_now: impl Fn(BucketId) -> bool + Sync,
 ) -> Result<Inbox> {
     let (_, inbox) = all_to_all(team, to_groups, reads.iter().zip(asked).collect(), |(reads, asked), outbox| {
         let (reads, asked) = (reads.read()?, asked.read()?);
-        let (find, mut asked) = (homes.index(&reads), u64::read_all(&asked).map(halves));
+        let (find, mut asked) = (by_id(&reads), u64::read_all(&asked).map(halves));
         asked.try_for_each(|(id, group)| if is_now(group) { outbox.send(group, &find(id)) } else { Ok(()) })
     })?;
     Ok(inbox)

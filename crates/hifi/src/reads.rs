@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Result, Shares, Team};
 use thresh_reads::{Batch, PackedRead};
 use thresh_rules::hifi::{Bases, Cutter, FEWEST_TOKENS, Read, ReadId};
 use thresh_shuffle::{BucketId, BucketLayout, Record, RecordList, Word, all_to_all, total};
 
 use crate::Watcher;
 use crate::lists::Lists;
-use crate::records::{Stored, join};
+use crate::records::{Stored, Tag, join};
 
 /// A part of a checkpoint has so many lists.
 const LISTS_IN_PART: usize = 8;
@@ -22,7 +24,7 @@ const HOME_WORDS: u64 = 64 << 10;
 const FEWEST_HOMES: usize = 8;
 
 /// Packs a read as the rules want it. An unknown letter becomes A, and so is an error like any other.
-pub(crate) fn bases_of<'a>(read: PackedRead, words: &'a mut Vec<Word>) -> Bases<'a> {
+pub fn bases_of<'a>(read: PackedRead, words: &'a mut Vec<Word>) -> Bases<'a> {
     Bases::pack(read.len(), |at| read.word(at), words)
 }
 
@@ -44,7 +46,7 @@ impl Collector {
             if read.tokens.len() >= FEWEST_TOKENS {
                 self.lists.push(team, |out| {
                     bases.hash().write(out);
-                    Stored::write_new(&read, join(number as u32, index), out);
+                    Stored::write_new(&read, Tag { source: join(number as u32, index), label: None }, &[], out);
                 })?;
             }
         }
@@ -85,14 +87,14 @@ impl Reads {
             let mut reads = BTreeMap::new();
             inbox.buckets().drain(bucket, |records| {
                 for (hash, read) in <(u64, Stored)>::read_all(records) {
-                    reads.entry((hash, Vec::from_iter(read.tokens()))).or_insert((0_u32, read.source())).0 += 1;
+                    reads.entry((hash, Vec::from_iter(read.tokens()))).or_insert((0_u32, read.tag())).0 += 1;
                 }
                 Ok(())
             })?;
             let (mut words, totals) =
                 (Vec::new(), [reads.len() as u64, reads.values().map(|it| u64::from(it.0)).sum()]);
-            for ((_, tokens), (weight, source)) in reads {
-                Stored::write_new(&Read { id: 0, weight, skipped: 0, tokens }, source, &mut words);
+            for ((_, tokens), (weight, tag)) in reads {
+                Stored::write_new(&Read { id: 0, weight, skipped: 0, tokens }, tag, &[], &mut words);
             }
             Ok((RecordList::new(words, team.pool())?, totals))
         })?;
@@ -106,7 +108,7 @@ impl Reads {
         let lists = team.map(tasks.collect(), |(list, first): (RecordList, u64)| {
             let mut words = Vec::with_capacity(list.words());
             for (id, stored) in (first..).zip(Stored::read_all(&list.read()?)) {
-                Stored::write_new(&Read { id: id as ReadId, ..stored.read() }, stored.source(), &mut words);
+                Stored::write_new(&Read { id: id as ReadId, ..stored.read() }, stored.tag(), &[], &mut words);
             }
             Ok(RecordList::new(words, team.pool())?)
         })?;
@@ -154,37 +156,39 @@ impl Reads {
     }
 }
 
-/// Says which bucket of which node is the home of each read. Consecutive ids have different ones, since the least are wanted most.
-#[derive(Clone, Copy)]
-pub(crate) struct Homes {
+/// Deals consecutive numbers evenly among some buckets, by the shares that the nodes had when it was made.
+#[derive(Clone)]
+pub(crate) struct Dealer {
     layout: BucketLayout,
-    count: u32,
+    shares: Arc<Shares>,
 }
 
-impl Homes {
-    pub fn new(team: &Team, reads: ReadsSummary) -> Self {
-        let buckets = ((reads.words / HOME_WORDS) as usize / team.size()).max(FEWEST_HOMES);
-        Self { layout: BucketLayout::with_buckets(team, buckets), count: (buckets * team.size()) as u32 }
+impl Dealer {
+    pub fn new(team: &Team, buckets_per_node: usize) -> Self {
+        Self { layout: BucketLayout::with_buckets(team, buckets_per_node), shares: team.shares() }
     }
 
-    /// The layout for a shuffle of about so many words to the homes.
-    pub fn layout(self, team: &Team, words: u64) -> BucketLayout {
+    /// The homes of the reads. Consecutive ids have different ones, since the least are wanted most.
+    pub fn of_homes(team: &Team, reads: ReadsSummary) -> Self {
+        Self::new(team, ((reads.words / HOME_WORDS) as usize / team.size()).max(FEWEST_HOMES))
+    }
+
+    /// The layout for a shuffle of about so many words to the buckets.
+    pub fn layout(&self, team: &Team, words: u64) -> BucketLayout {
         self.layout.with_volume(team, words)
     }
 
     #[inline]
-    pub fn of(self, read: ReadId) -> BucketId {
-        read % self.count
+    pub fn of(&self, number: u32) -> BucketId {
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        let hash = u64::from(number).wrapping_mul(GOLDEN_RATIO);
+        let (rank, bucket) = self.shares.locate(hash, self.layout.buckets_per_node as u32);
+        self.layout.bucket_id(rank, bucket as usize)
     }
+}
 
-    /// Gives a function that finds a read among those of one home.
-    pub fn index<'a>(self, records: &'a [Word]) -> impl Fn(ReadId) -> Stored<'a> {
-        let mut reads = Vec::new();
-        for read in Stored::read_all(records) {
-            let slot = (read.id() / self.count) as usize;
-            reads.resize(reads.len().max(slot + 1), None);
-            reads[slot] = Some(read);
-        }
-        move |id| reads[(id / self.count) as usize].expect("a read that is named is in use")
-    }
+/// Gives a function that finds a read among those of one home.
+pub(crate) fn by_id<'a>(records: &'a [Word]) -> impl Fn(ReadId) -> Stored<'a> {
+    let reads = HashMap::from_iter(Stored::read_all(records).map(|read| (read.id(), read)));
+    move |id| reads[&id]
 }

@@ -233,16 +233,32 @@ impl Flat for Allele {
 /// Where the bases of a read are saved: the number of its batch, and its position in that.
 pub(crate) type Source = u64;
 
-/// The record of a [`Read`], with its source.
+/// What is kept with a read, though no result depends on it.
+#[derive(Clone, Copy)]
+pub(crate) struct Tag {
+    pub source: Source,
+    /// The least id among the reads that have been found near it, if any have.
+    pub label: Option<ReadId>,
+}
+
+/// The record of a [`Read`], with its [`Tag`] and any *notes*, which are further words.
 #[derive(Clone, Copy)]
 pub(crate) struct Stored<'a>(&'a [Word]);
 
 impl<'a> Stored<'a> {
-    const HEAD_WORDS: usize = 3;
+    const HEAD_WORDS: usize = 4;
 
-    pub fn write_new(read: &Read, source: Source, out: &mut Vec<Word>) {
-        [join(read.id, read.tokens.len() as u32), join(read.weight, read.skipped), source].write(out);
+    pub fn write_new(read: &Read, Tag { source, label }: Tag, notes: &[Word], out: &mut Vec<Word>) {
+        let last = join(label.unwrap_or(ReadId::MAX), notes.len() as u32);
+        [join(read.id, read.tokens.len() as u32), join(read.weight, read.skipped), source, last].write(out);
         out.extend(read.tokens.chunks(2).map(|two| join(two.get(1).map_or(0, |it| it.0), two[0].0).to_le_bytes()));
+        out.extend_from_slice(notes);
+    }
+
+    /// The length of its record without the notes, and with them.
+    fn words(self) -> [usize; 2] {
+        let bare = Self::HEAD_WORDS + (halves(self.head(0)).1 as usize).div_ceil(2);
+        [bare, bare + halves(self.head(3)).1 as usize]
     }
 
     fn head(self, at: usize) -> u64 {
@@ -253,13 +269,17 @@ impl<'a> Stored<'a> {
         halves(self.head(0)).0
     }
 
-    pub fn source(self) -> Source {
-        self.head(2)
+    pub fn tag(self) -> Tag {
+        Tag { source: self.head(2), label: Some(halves(self.head(3)).0).filter(|&it| it != ReadId::MAX) }
     }
 
     pub fn tokens(self) -> impl DoubleEndedIterator<Item = Token> + ExactSizeIterator + use<'a> {
         let all = self.0[Self::HEAD_WORDS..].as_flattened().as_chunks().0;
         all[..halves(self.head(0)).1 as usize].iter().map(|&bytes| Token(u32::from_le_bytes(bytes)))
+    }
+
+    pub fn notes(self) -> &'a [Word] {
+        &self.0[self.words()[0]..]
     }
 
     pub fn read(self) -> Read {
@@ -274,7 +294,6 @@ impl<'a> Record<'a> for Stored<'a> {
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
-        let tokens = halves(u64::from_le_bytes(words[0])).1 as usize;
-        Self(words.split_off(..Self::HEAD_WORDS + tokens.div_ceil(2)).expect("a record is never cut short"))
+        Self(words.split_off(..Self(words).words()[1]).expect("a record is never cut short"))
     }
 }

@@ -10,11 +10,11 @@ use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::Arc;
 use thresh_rules::hifi::tiles::{Ballot, Seat, Tile, Voter};
 use thresh_rules::hifi::{ReadId, Vertex};
-use thresh_shuffle::{BucketId, BucketLayout, Channel, Inbox, Outbox, Record, RecordList, Word, together};
+use thresh_shuffle::{BucketLayout, Channel, Inbox, Outbox, Record, RecordList, Word, together};
 
 use crate::graph::{Found, Layout, Overlapped};
 use crate::read_set::ReadSet;
-use crate::reads::{Homes, bases_of};
+use crate::reads::{Dealer, bases_of, by_id};
 use crate::records::{Of, Source, halves, join, take_all, write_all};
 
 /// The reads that the tiles of one bucket stand for, as far as tiles can be divided.
@@ -57,19 +57,6 @@ pub(crate) type SentBallot = (u64, Of<(ReadId, u32)>, Source, Of<Ballot>);
 /// The number of a tile and the length of a read, its source, and its bases.
 pub(crate) type SentBases<'a> = (Of<(u32, u32)>, Source, &'a [Word]);
 
-/// Says which bucket each tile is in.
-#[derive(Clone, Copy)]
-struct Owners {
-    layout: BucketLayout,
-    nodes: u32,
-}
-
-impl Owners {
-    fn of(self, tile: u32) -> BucketId {
-        self.layout.bucket_id((tile % self.nodes) as usize, (tile / self.nodes) as usize % self.layout.buckets_per_node)
-    }
-}
-
 /// One node's buckets of tiles, which lack only the bases of their voters.
 pub struct Tiles {
     /// The number of the tiles of all nodes.
@@ -77,7 +64,10 @@ pub struct Tiles {
     /// The compressed bases in all drafts.
     pub(crate) span: u64,
     pub(crate) is_ploidy_doubtful: bool,
-    owners: Owners,
+    /// Says which bucket each tile is in.
+    owners: Dealer,
+    /// The layout of the shuffles to those.
+    layout: BucketLayout,
     /// [`Numbered`] tiles.
     pub(crate) tiles: Inbox,
     /// The [`Stored`](crate::records::Stored) reads that are their members.
@@ -117,14 +107,14 @@ impl Tiles {
         let [of_contigs, of_alternates] = members;
         let members = [of_contigs.of_team(team)?, of_alternates.of_team(team)?];
         let buckets = count.min(summary.reads / BUCKET_READS + 1).div_ceil(team.size() as u64) as usize;
-        let layout = BucketLayout::with_buckets(team, buckets).with_volume(team, WORDS_FOR_READ * summary.reads);
-        let (owners, to_homes) = (Owners { layout, nodes: team.size() as u32 }, homes.layout(team, 8 * summary.reads));
+        let (owners, to_homes) = (Dealer::new(team, buckets), homes.layout(team, 8 * summary.reads));
+        let layout = owners.layout(team, WORDS_FOR_READ * summary.reads);
         let ([tiles, seats, voters], []) = together(team, [layout, to_homes, to_homes], |[tiles, seats, voters]| {
             let firsts = counts.iter().scan(0, |next, count| Some(std::mem::replace(next, *next + count)));
             seats.map((0..).zip(drafts).zip(firsts).collect(), |(draft, first), seats| {
-                tiles.with_outbox(|tiles| send_tiles(draft, first, (owners, tiles), (homes, seats)))
+                tiles.with_outbox(|tiles| send_tiles(draft, first, (&owners, tiles), (&homes, seats)))
             })?;
-            voters.map(found, |list, outbox| send_voters(&list.read()?, &members, homes, outbox))?;
+            voters.map(found, |list, outbox| send_voters(&list.read()?, &members, &homes, outbox))?;
             Ok([])
         })?;
         drop(memory);
@@ -134,13 +124,13 @@ impl Tiles {
                 ballots.map(reads.into_iter().enumerate().collect(), |(home, reads), outbox| {
                     let (reads, seats) =
                         (reads.read()?, Vec::from_iter(seats.take(home)?.records().map(|Of(seat)| seat)));
-                    let find = homes.index(&reads);
+                    let find = by_id(&reads);
                     members.with_outbox(|outbox| {
                         seats.iter().try_for_each(|&(tile, seat): &(u32, Seat)| {
                             outbox.send(owners.of(tile), &find(seat.vertex.read()))
                         })
                     })?;
-                    let wants = send_ballots(seats, voters.take(home)?.records(), owners, outbox)?;
+                    let wants = send_ballots(seats, voters.take(home)?.records(), &owners, outbox)?;
                     tell_all(team, &wants, to_all, wanted)
                 })?;
                 Ok([])
@@ -151,7 +141,7 @@ impl Tiles {
             words.dedup();
             Ok(RecordList::new(words.into_iter().map(u64::to_le_bytes).collect(), team.pool())?)
         })?;
-        Ok(Self { count, span, is_ploidy_doubtful, owners, tiles, members, ballots, wanted })
+        Ok(Self { count, span, is_ploidy_doubtful, owners, layout, tiles, members, ballots, wanted })
     }
 
     /// Sends the voters' bases to their tiles. `scan` must call its argument once for each batch, on some node.
@@ -160,7 +150,7 @@ impl Tiles {
         team: &Team,
         scan: impl FnOnce(&(dyn Fn(usize, &Batch) -> Result<()> + Sync)) -> Result<()>,
     ) -> Result<Inbox> {
-        let (owners, wanted) = (self.owners, std::mem::take(&mut self.wanted));
+        let (owners, wanted) = (&self.owners, std::mem::take(&mut self.wanted));
         let send = |number: usize, batch: &Batch, outbox: &mut Outbox| {
             let (bucket, first) = wanted_as(join(number as u32, 0));
             let (all, mut words) = (wanted[bucket].read()?, Vec::new());
@@ -175,7 +165,7 @@ impl Tiles {
             }
             Ok(())
         };
-        let ([bases], []) = together(team, [owners.layout], |[channel]| {
+        let ([bases], []) = together(team, [self.layout], |[channel]| {
             scan(&|number, batch| channel.with_outbox(|outbox| send(number, batch, outbox))).map(|()| [])
         })?;
         Ok(bases)
@@ -186,8 +176,8 @@ impl Tiles {
 fn send_tiles(
     (number, draft): (u32, Draft),
     first_tile: u32,
-    (owners, to_owners): (Owners, &mut Outbox),
-    (homes, to_homes): (Homes, &mut Outbox),
+    (owners, to_owners): (&Dealer, &mut Outbox),
+    (homes, to_homes): (&Dealer, &mut Outbox),
 ) -> Result<()> {
     let Draft { is_circular, is_alternate, .. } = draft;
     for (tile_number, (tile, seats)) in (first_tile..).zip(draft.tiles()) {
@@ -201,12 +191,13 @@ fn send_tiles(
 }
 
 /// Sends each of some reads to the home of the member that it is, or that contains it. The members of contigs come first.
-fn send_voters(found: &[Word], members: &[ReadSet; 2], homes: Homes, outbox: &mut Outbox) -> Result<()> {
-    for read in Found::read_all(found) {
-        let own = members.iter().any(|it| it.contains(read.id)).then_some(read.voter.container);
-        if let Some(container) = members.iter().find_map(|it| read.container_among(|id| it.contains(id))).or(own) {
-            let voter: SentVoter = (Of((read.id, read.weight)), read.source, Of(Voter { container, ..read.voter }));
-            outbox.send(homes.of(container.vertex.read()), &voter)?;
+fn send_voters(found: &[Word], members: &[ReadSet; 2], homes: &Dealer, outbox: &mut Outbox) -> Result<()> {
+    for found in Found::read_all(found) {
+        let (read, source) = (&found.read, found.tag.source);
+        let container = members.iter().find_map(|it| found.container_among(|id| it.contains(id)));
+        if container.is_some() || members.iter().any(|it| it.contains(read.id)) {
+            let voter = read.voter(container);
+            outbox.send(homes.of(voter.container.vertex.read()), &(Of((read.id, read.weight)), source, Of(voter)))?;
         }
     }
     Ok(())
@@ -216,7 +207,7 @@ fn send_voters(found: &[Word], members: &[ReadSet; 2], homes: Homes, outbox: &mu
 fn send_ballots(
     seats: Vec<(u32, Seat)>,
     voters: impl Iterator<Item = SentVoter>,
-    owners: Owners,
+    owners: &Dealer,
     outbox: &mut Outbox,
 ) -> Result<Vec<(Source, u32)>> {
     let (mut by_member, mut wants) = (HashMap::<ReadId, Vec<_>>::default(), Vec::new());

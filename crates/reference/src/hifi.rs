@@ -9,6 +9,7 @@ use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::format::{GFA_HEADER, Names};
 use thresh_rules::hifi::alleles::{Allele, sightings};
+use thresh_rules::hifi::choice::{Probes, probe, sampled_seeds, suffice};
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
@@ -38,6 +39,22 @@ impl Given {
     }
 }
 
+/// Whether some `long` reads are assembled without the `short` ones.
+pub(crate) fn are_better_alone(long: &crate::Reads, short: &crate::Reads, options: &Options) -> bool {
+    let (bases, mut cutter, mut words) = (long.summary.bases, Cutter::default(), Vec::new());
+    if !hifi::applies(options, 0, bases, long.summary.long_stretches()) {
+        return false;
+    }
+    let sampled = short.batches.iter().flat_map(Batch::packed_reads);
+    let probes = Probes::new(sampled.filter_map(|it| probe(it.len(), |at| it.word(at), short.summary.reads)).collect());
+    let (mut keys, mut marks) = (Vec::new(), probes.unmarked());
+    for read in long.batches.iter().flat_map(Batch::packed_reads) {
+        keys.extend(sampled_seeds(Bases::pack(read.len(), |at| read.word(at), &mut words), bases, &mut cutter));
+        probes.mark(read.len(), |at| read.word(at), &mut marks);
+    }
+    suffice(keys) && Probes::are_found(&marks)
+}
+
 /// Fills in the sequences and the spectrum of an assembly.
 pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) -> Result<Assembly, TooNoisy> {
     let given = distinct_reads(batches);
@@ -50,7 +67,7 @@ pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) ->
         reads = corrected.into_iter().filter(|(_, read)| read.is_usable()).collect();
     }
     let overlaps = Index::new(&reads, hifi::OVERLAPPING).map(|read, matches, depth| read.overlaps(matches, depth));
-    let mut drafts = string_graph(&reads, &overlaps).lay_out();
+    let mut drafts = string_graph(&reads, &overlaps).lay_out(options);
     if seeks_alleles(options) {
         let alleles = alleles(&drafts, &reads);
         (drafts, _) = purged(drafts, alleles, Stated::new(options, read_bases));
@@ -141,7 +158,8 @@ impl<'a> Index<'a> {
             counted.sort_unstable_by_key(|it| it.seed.at);
             let read = Read { weight: self.round.weight(read, &counted, depth)?, ..read.clone() };
             let chosen = depth.choose(&counted, self.round);
-            let matches = hifi::matches(&read.tokens, (&chosen, seed_len), &depth.hits(id, &chosen, listed), tokens_of);
+            let matches =
+                hifi::matches(&read.tokens, (&chosen, self.round), &depth.hits(id, &chosen, listed), tokens_of);
             Some((id, work(&read, &matches, depth)))
         };
         self.reads.par_iter().filter_map(one).collect()

@@ -62,6 +62,8 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
 }
 
 fn assemble_contigs(reads: &Reads, options: &Options) -> Assembly {
+    let long = Reads::from_batches(reads.long_batches.clone());
+    let reads = if hifi::are_better_alone(&long, reads, options) { &long } else { reads };
     let Summary { pairs, bases, .. } = reads.summary;
     if reads.long.is_empty() && thresh_rules::hifi::applies(options, pairs, bases, reads.summary.long_stretches()) {
         let refused = |reason| Assembly { too_noisy: Some(reason), ..Assembly::default() };

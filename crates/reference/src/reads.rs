@@ -27,6 +27,8 @@ pub struct Reads {
     pub(crate) summary: Summary,
     /// The bases of the long reads, which are in no batch.
     pub(crate) long: Vec<Vec<u8>>,
+    /// The same reads, whole and packed.
+    pub(crate) long_batches: Vec<Batch>,
     /// Whether some were given as long reads, and there are no short ones.
     are_all_long: bool,
     /// What orders the contigs into chromosomes.
@@ -114,6 +116,7 @@ impl Reads {
             mate_libraries: Vec::new(),
             summary,
             long: Vec::new(),
+            long_batches: Vec::new(),
             are_all_long: false,
             evidence: Given::default(),
         }
@@ -122,7 +125,11 @@ impl Reads {
     /// The same reads as a job with these options takes them. BAM and CRAM give pairs whatever the options say.
     pub fn checked(self, options: &Options) -> Result<Self, Glued> {
         let mut reads = if options.single {
-            Self { long: self.long, ..Self::from_batches(self.batches.into_iter().map(Batch::unpaired).collect()) }
+            Self {
+                long: self.long,
+                long_batches: self.long_batches,
+                ..Self::from_batches(self.batches.into_iter().map(Batch::unpaired).collect())
+            }
         } else {
             self
         };
@@ -137,7 +144,8 @@ impl Reads {
     /// Adds long reads, given as letters.
     pub fn add_long_reads(&mut self, reads: impl IntoIterator<Item = Vec<u8>>) {
         let bases = |letters: &[u8]| letters.iter().map(|&letter| base_of(letter).unwrap_or(0)).collect();
-        reads.into_iter().for_each(|read| self.long.extend(read.chunks(LONGEST_READ).map(bases)));
+        let reads = reads.into_iter().inspect(|read| self.long.extend(read.chunks(LONGEST_READ).map(bases)));
+        self.long_batches.extend(Self::from_letters(reads).batches);
     }
 
     fn take_out_long_reads(&mut self) {

@@ -6,7 +6,7 @@ use thresh_rules::hifi::{self, Figures};
 use thresh_rules::warning::{Code, Warning};
 
 use crate::html::card;
-use crate::text::{exact, percent, plural, sentence};
+use crate::text::{self, exact, percent, plural, sentence};
 use crate::{Measurements, plots};
 
 /// With less coverage than this, gaps between reads break many contigs.
@@ -35,6 +35,8 @@ pub struct HifiUse {
     pub contigs_with_two_telomeres: u64,
     /// Whether the other haplotype, which is in the alternates, could as well be a subgenome.
     pub doubtful_ploidy: bool,
+    /// The bases of any short reads. They were not used, since the long ones give better contigs alone.
+    pub unused_short_bases: u64,
 }
 
 impl HifiUse {
@@ -55,6 +57,7 @@ impl HifiUse {
             contigs_with_one_telomere: figures.with_telomeres[1],
             contigs_with_two_telomeres: figures.with_telomeres[2],
             doubtful_ploidy,
+            unused_short_bases: 0,
         }
     }
 
@@ -64,6 +67,16 @@ impl HifiUse {
             self.coverage,
             percent(self.shared_seed_share)
         )
+    }
+
+    pub(crate) fn describe_short_reads(&self) -> Option<String> {
+        (self.unused_short_bases > 0).then(|| {
+            format!(
+                "short reads: their {} were not used, since long reads of this depth give longer contigs alone; with -k, \
+                 the short reads are assembled and the long ones join their contigs",
+                text::bases(self.unused_short_bases as f64)
+            )
+        })
     }
 
     pub(crate) fn describe_ends(&self) -> String {

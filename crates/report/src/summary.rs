@@ -17,6 +17,7 @@ impl Run {
             pairing.map(|pairing| pairing.describe_haplotypes(self.options.haplotypes)),
             self.long_reads.map(|reads| format!("long reads: {}", reads.describe())),
             Some(self.hifi.map_or_else(|| self.describe_genome(), |it| it.describe_reads())),
+            self.hifi.and_then(|it| it.describe_short_reads()),
             self.doubt_of_haplotypes(),
             Some(self.describe_contigs()),
             self.hifi.map(|it| it.describe_ends()),

@@ -28,6 +28,7 @@ const FEWEST_NODES: usize = 3;
 const SAMPLED_FILES: usize = 32;
 /// The length of the reads in a plan without any.
 const USUAL_READ_LENGTH: u64 = 150;
+const USUAL_HIFI_LENGTH: u64 = 15_000;
 /// No cluster could hold more, and the estimates would overflow.
 const MOST_BASES: f64 = 1e15;
 
@@ -39,6 +40,7 @@ Before there are any reads, give --genome-size and --coverage.
 Examples:
   thresh plan --threads 16 --memory 60G --list files.txt
   thresh plan --threads 16 --memory 60G --genome-size 16G --coverage 13 --heterozygosity 0
+  thresh plan --threads 4 --memory 4G --genome-size 16G --coverage 25 --heterozygosity 0 --hifi
   thresh plan --count --threads 16 --memory 60G --genome-size 16G reads/*.fq.gz";
 
 #[derive(clap::Args)]
@@ -57,6 +59,10 @@ pub struct Args {
     /// Plan without reads, for 2x150 pairs at this depth. Needs --genome-size
     #[arg(long, value_name = "X", requires = "genome_size", value_parser = parse_coverage)]
     coverage: Option<f64>,
+
+    /// Plan for HiFi reads of 15 kb at that depth instead
+    #[arg(long, requires = "coverage", conflicts_with_all = ["count", "unitigs"])]
+    hifi: bool,
 
     /// The share of the bases at which the haplotypes differ, such as 0 or 0.005 [default: as the reads show, or else 0.0025]
     #[arg(long, value_name = "SHARE", value_parser = parse_heterozygosity)]
@@ -163,9 +169,11 @@ pub fn run(args: &Args) -> Result<()> {
         ensure!(paths.is_empty(), "--coverage is for a plan without reads; leave out one or the other");
         let bases = coverage * size as f64;
         ensure!(bases <= MOST_BASES, "{bases:.0e} bases are too many; check --genome-size and --coverage");
-        let mates =
-            [(); 2].map(|()| InputSize::of_random_reads(bases as u64 / USUAL_READ_LENGTH / 2, USUAL_READ_LENGTH));
-        (mates.into(), Genome::with_coverage(coverage, &options, !options.single))
+        let (files, length) = if args.hifi { (1, USUAL_HIFI_LENGTH) } else { (2, USUAL_READ_LENGTH) };
+        let sizes = (0..files).map(|_| InputSize::of_random_reads(bases as u64 / length / files, length)).collect();
+        let mut genome = Genome::with_coverage(coverage, &options, !options.single);
+        genome.has_hifi_alone = args.hifi;
+        (sizes, genome)
     } else {
         inputs::ensure_any(&paths).map_err(|error| anyhow!("{error}, or give --genome-size and --coverage"))?;
         let sizes: Vec<_> = paths.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;

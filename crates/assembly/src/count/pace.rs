@@ -131,7 +131,7 @@ fn are_full(lanes: &[Lane], lengths: &[ReadLengths]) -> Vec<bool> {
 }
 
 /// Sets the team's shares of hashes, given the [`counting_speed`] of each node.
-pub(super) fn share_hashes(context: &Context, speeds: &[Option<f64>]) {
+pub(crate) fn share_hashes(context: &Context, speeds: &[Option<f64>]) {
     paces(&context.team.capacities(), speeds, TOLERANCE_AT_WORK).inspect(|paces| set_shares(context, paces));
     context.team.take_busy_time();
 }
@@ -163,7 +163,7 @@ fn revised(capacities: &[Capacity], shares: &Shares, busy: &[Duration]) -> Optio
 }
 
 /// The inserts that a node makes in a second, judging by its median shard.
-pub(super) fn counting_speed(shards: Vec<(u64, Duration)>, threads: usize) -> Option<f64> {
+pub(crate) fn counting_speed(shards: Vec<(u64, Duration)>, threads: usize) -> Option<f64> {
     if shards.iter().map(|&(_, time)| time).sum::<Duration>() < TELLING_TIME * threads as u32 {
         return None;
     }

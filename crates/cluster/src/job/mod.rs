@@ -115,14 +115,23 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
         Task::Matrix(panel) => return finish(&publisher, || tables::merge(&publisher, &reads, &untrimmed, panel)),
     }
     let split = SplitReads::new(&untrimmed)?;
-    let short = split.context();
+    let instead = split.long_reads_instead()?;
+    let short = instead.as_ref().unwrap_or(&split).context();
     let reads = ingest::Reads { summary: short.reads.summary.clone(), ..reads.clone() };
     let trimmed = TrimmedReads::new(&short, &cache.tails)?;
     if let Some(glued) = trimmed.glued() {
         return Err(reporter.fail(updates.outcome_of_bad_input(glued.to_string())));
     }
     let stages = trimmed.context();
-    if spec.serve {
+    if spec.serve && instead.is_some() {
+        let short = split.context();
+        serve_lookups(
+            &node.query_index,
+            member.view.epoch,
+            &TrimmedReads::new(&short, &cache.tails)?.context(),
+            pooled,
+        )?;
+    } else if spec.serve {
         serve_lookups(&node.query_index, member.view.epoch, &stages, pooled)?;
     }
     finish(&publisher, || {

@@ -3,7 +3,7 @@
 use thresh_dna::mix;
 
 use super::seeds::{Counted, Hit};
-use super::{Token, Vertex};
+use super::{Depth, ReadId, Round, Thinning, Token, Vertex};
 
 /// Two reads have parted if they share no token for so many compressed bases.
 pub(super) const GIVE_UP: u32 = 1500;
@@ -131,15 +131,22 @@ impl<'a> Match<'a> {
         (self.own[0]..=self.own[1]).contains(&at) && at + other == there + own
     }
 
+    /// The partner, if it most likely lies at the same place in the genome.
+    pub fn neighbour(&self, Depth(depth): Depth) -> Option<ReadId> {
+        (2 * self.least_count <= 3 * depth && self.tails.iter().all(|&tail| tail <= GIVE_UP))
+            .then(|| self.partner.read())
+    }
+
     fn score(&self) -> i64 {
         i64::from(self.shared) - 3 * self.differences.len() as i64 - i64::from(self.tails[0] + self.tails[1]) / 50
     }
 }
 
-/// The best match of a read with each partner among the `hits` of its `chosen` seeds, which have `seed_len` tokens.
+/// The matches of a read with the partners among the `hits` of its `chosen` seeds. A partner may match on several diagonals. Only
+/// the other partners can tell which is true until the reads are corrected. From then on, just the best is given.
 pub fn matches<'a>(
     own: &[Token],
-    (chosen, seed_len): (&[Counted], usize),
+    (chosen, round): (&[Counted], Round),
     hits: &[Hit],
     tokens_of: impl Fn(Vertex) -> &'a [Token],
 ) -> Vec<Match<'a>> {
@@ -149,20 +156,18 @@ pub fn matches<'a>(
             let (partner, there) = hit.place();
             let known = tried.iter().find(|it| it.partner == partner);
             let tokens = known.map_or_else(|| tokens_of(partner), |it| it.tokens);
-            let there = if partner.is_reversed() { tokens.len() - seed_len - there } else { there };
+            let there = if partner.is_reversed() { tokens.len() - round.seed_len - there } else { there };
             let start = [chosen[hit.rank()].seed.at as usize / 2, there];
             if tried.len() < MOST_TRIES && !tried.iter().any(|it| it.partner == partner && it.explains(start)) {
                 tried.push(Match::new(own, partner, tokens, start));
             }
         }
         let [least_count, greatest_count] = [0, hits.len() - 1].map(|at| chosen[hits[at].rank()].count);
-        // In a tandem array, a longer match with one real difference is on the wrong diagonal.
-        let is_choice = tried.len() > 1;
-        all.extend(tried.drain(..).max_by_key(|it| (is_choice && !it.has_conflict(own), it.score())).map(|it| Match {
-            least_count,
-            greatest_count,
-            ..it
-        }));
+        if round.thinning == Thinning::Never && tried.len() > 1 {
+            // In a tandem array, a longer match with one real difference is on the wrong diagonal.
+            tried = Vec::from_iter(tried.into_iter().max_by_key(|it| (!it.has_conflict(own), it.score())));
+        }
+        all.extend(tried.drain(..).map(|it| Match { least_count, greatest_count, ..it }));
     }
     all
 }

@@ -6,7 +6,7 @@
 
 use thresh_dna::mix;
 
-use super::overlaps::support;
+use super::overlaps::{is_periodic, support};
 use super::seeds::{AMPLE_DEPTH, Counted};
 use super::{Depth, Match, ReadId, Round, Thinning};
 
@@ -39,7 +39,9 @@ pub(super) fn molecule_depth(len: usize, matches: &[Match], depth: Depth) -> Opt
     let hot = Vec::from_iter(matches.iter().filter(|it| depth.is_hot(it.greatest_count)).filter(is_alike));
     let mut counts = Vec::from_iter(hot.iter().map(|it| it.greatest_count));
     counts.sort_unstable();
-    counts.get(counts.len() / 2).copied().filter(|_| support(len, &hot) >= (depth.used() / 3).max(4))
+    // A short read of an array shows no period by itself.
+    let is_array = || 4 * hot.iter().filter(|it| is_periodic(it.tokens)).count() > hot.len();
+    counts.get(counts.len() / 2).copied().filter(|_| support(len, &hot) >= (depth.used() / 3).max(4) && !is_array())
 }
 
 /// The weight of a read by the median count of its seeds. In a sample that is deeper than needed, all are thinned so. In any other, a

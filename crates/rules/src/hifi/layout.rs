@@ -6,6 +6,8 @@ use std::ops::Range;
 use super::Vertex;
 use super::graph::Graph;
 use super::overlaps::Arc;
+use super::purge::seeks_alleles;
+use crate::Options;
 
 /// A path of fewer reads than this, with those that they contain, is left out.
 const LEAST_WEIGHT: u64 = 3;
@@ -80,7 +82,7 @@ impl Draft {
 impl Graph {
     /// Cleans the graph and gives its paths, the longest first. After them come the alternates: the short paths of what cleaning has
     /// removed. A long one may have lain between two repeats that another chromosome has too, so purging decides about it.
-    pub fn lay_out(mut self) -> Vec<Draft> {
+    pub fn lay_out(mut self, options: &Options) -> Vec<Draft> {
         let supports = self.vertices().step_by(2).map(|it| (self.node(it).support.into(), 1));
         let usual_support = quantile(supports.collect(), 50);
         let mut drafts = self.drafts(|_, _| true);
@@ -90,7 +92,8 @@ impl Graph {
             path.len() > MOST_ERRONEOUS_READS || path.len() > 1 && 100 * support >= ALLELE_PERCENT * usual_support
         };
         let removed = self.drafts(is_well_read);
-        drafts.extend(removed.into_iter().map(|it| Draft { is_alternate: it.span() < LONGEST_REMOVED, ..it }));
+        let longest = if seeks_alleles(options) { LONGEST_REMOVED } else { 0 };
+        drafts.extend(removed.into_iter().map(|it| Draft { is_alternate: it.span() < longest, ..it }));
         drafts.sort_by_cached_key(|draft| (draft.is_alternate, Reverse(draft.span())));
         drafts
     }

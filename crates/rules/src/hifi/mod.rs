@@ -15,6 +15,7 @@
 
 pub mod alleles;
 mod bases;
+pub mod choice;
 mod circles;
 mod clean;
 mod compare;

@@ -118,7 +118,7 @@ pub(super) fn support(len: usize, matches: &[&Match]) -> u32 {
 }
 
 /// Whether a read lies in a tandem array.
-fn is_periodic(tokens: &[Token]) -> bool {
+pub(super) fn is_periodic(tokens: &[Token]) -> bool {
     let mut ids = Vec::from_iter(tokens.iter().map(|it| it.id()));
     ids.sort_unstable();
     ids.dedup();

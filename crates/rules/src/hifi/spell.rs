@@ -132,7 +132,13 @@ fn firm_cuts(reads: &[Placed], tokens: usize, [start, end]: [usize; 2], is_termi
     let is_sure = |&cut: &usize| having[cut] >= FEWEST_VOTES;
     let first = if is_terminal[0] { (start..=end).find(is_sure).unwrap_or(end) } else { start };
     let last = if is_terminal[1] { (first..=end).rfind(is_sure).unwrap_or(first) } else { end };
-    (first..=last).filter(|&cut| 2 * having[cut] > if cut == first || cut == last { 0 } else { passing[cut] }).collect()
+    let is_firm = |&cut: &usize| 2 * having[cut] > if cut == first || cut == last { 0 } else { passing[cut] };
+    let firm = Vec::from_iter((first..=last).filter(is_firm));
+    let is_well_read =
+        |two: &[usize]| reads.iter().filter_map(|it| it.between(two[0], two[1])).count() >= FEWEST_VOTES as usize;
+    let from = firm.windows(2).position(|two| !is_terminal[0] || is_well_read(two)).unwrap_or(0);
+    let to = firm.windows(2).rposition(|two| !is_terminal[1] || is_well_read(two)).map_or(firm.len(), |at| at + 2);
+    firm[from..to].to_vec()
 }
 
 impl Tile {

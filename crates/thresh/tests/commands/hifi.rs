@@ -113,6 +113,49 @@ fn a_sample_that_is_far_too_deep_is_thinned_and_then_ordered_by_a_relative() {
 }
 
 #[test]
+fn deep_reads_of_the_same_genome_take_the_place_of_short_ones() {
+    let sample = |options: &str| {
+        let sandbox = Sandbox::new();
+        sandbox.run(&format!(
+            "simulate -t 2 -o . --profile plant --heterozygosity 0 --genome-size 300k --coverage 20 --long-reads hifi {options}"
+        ));
+        sandbox
+    };
+    let (sandbox, thin, foreign) =
+        (sample("--long-coverage 20"), sample("--long-coverage 7"), sample("--long-coverage 20 --seed 2"));
+    let run = |long: &str| {
+        let log = sandbox.run(&format!("assemble -t 3 --nodes 3 --force -o out L1_R1.fq L1_R2.fq {long}"));
+        sandbox.run(&format!("reference -t 3 --force -o expected L1_R1.fq L1_R2.fq {long}"));
+        sandbox.assert_same("out", "expected", long);
+        let unused = sandbox.json("out/run.json")["hifi"]["unused_short_bases"].as_u64();
+        assert_eq!(log.contains("were not used, since long reads"), unused.is_some(), "{log}");
+        unused.is_some_and(|bases| bases > 5_000_000)
+    };
+    sandbox.run("assemble -t 3 -o alone long.fq");
+    for long in ["--long-reads long.fq", "long.fq"] {
+        assert!(run(long));
+        sandbox.assert_same("out", "alone", long);
+    }
+    assert!(!run("-k 63 --long-reads long.fq"));
+    [thin, foreign]
+        .iter()
+        .for_each(|other| assert!(!run(&format!("--long-reads {}", other.path("long.fq").display()))));
+}
+
+#[test]
+fn a_plan_without_reads_is_like_one_with_them() {
+    let sandbox = plant("--genome-size 2M --heterozygosity 0 --long-reads hifi --long-coverage 25");
+    let [with, without] = ["long.fq", "--genome-size 2M --coverage 25 --hifi"].map(|reads| {
+        let plan = sandbox.command(&format!("plan --json --nodes 2 --memory 4G {reads}")).output().unwrap().stdout;
+        serde_json::from_slice::<serde_json::Value>(&plan).unwrap()
+    });
+    for field in ["sent_bytes", "cpu_seconds", "memory_bytes"] {
+        let ratio = with[field].as_f64().unwrap() / without[field].as_f64().unwrap();
+        assert!((0.8..1.25).contains(&ratio), "{field}: {ratio}");
+    }
+}
+
+#[test]
 fn noisy_reads_beside_accurate_ones_do_no_harm() {
     let genome = "--genome-size 900k --heterozygosity 0 --long-coverage 20 --long-reads";
     let (sandbox, noisy) = (plant(&format!("{genome} hifi")), plant(&format!("{genome} nanopore")));

@@ -84,7 +84,8 @@ fn long_reads_that_are_a_thousand_deep_in_a_pipe_keep_within_the_least_memory() 
 fn a_chromosome_that_long_reads_make_one_contig_of_keeps_within_the_least_memory() {
     let sandbox = Sandbox::new();
     sandbox.run("simulate -t 2 -o . --ploidy 1 --satellites 0 --genome-size 9M --coverage 25 --long-reads hifi --long-coverage 18");
-    let job = "L1_R1.fq L1_R2.fq --long-reads long.fq";
+    // Without a threshold, reads of this depth would be assembled alone.
+    let job = "--min-count 2 L1_R1.fq L1_R2.fq --long-reads long.fq";
     let mebibytes = needed(&sandbox.fail(&format!("assemble -o out {TEAM} --memory 8M {job}")));
     sandbox.run(&format!("assemble -o out {TEAM} --memory {mebibytes}M {job}"));
     assert!(peaks(&sandbox).iter().all(|peak| 3 * peak <= mebibytes << 20), "{:?} of {mebibytes}M", peaks(&sandbox));

@@ -1,19 +1,24 @@
 //! The stages that assemble accurate long reads alone. [`thresh_rules::hifi`] describes them, and [`thresh_hifi`] carries them out.
 //!
-//! The reads are saved as tokens once they are cut, and again after each round of correction. That takes a seventh of the saved batches.
+//! The reads are saved as tokens once they are cut, after each round of correction, and with their overlaps. That takes a seventh of the saved batches.
+
+pub(crate) mod choice;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigGraph;
 use thresh_hifi::{Collector, Index, Reads, Spelt, Tiles, Watcher};
+use thresh_reads::Batch;
 use thresh_report::{HifiUse, Library, UsedFor};
 use thresh_rules::hifi::{self, HEADER_K, MOST_READS, Round, TooNoisy};
 use thresh_rules::library::{GivenAs, Kind};
+use tokio::time::Instant;
 
 use crate::checkpoint::{Checkpoint, Slot};
 use crate::context::Context;
 use crate::contigs::{Finished, Statistics};
+use crate::count::{counting_speed, revise_shares, share_hashes};
 use crate::memory::mebibytes;
 use crate::progress::{Course, Phase};
 use crate::stage::Stage;
@@ -44,6 +49,7 @@ pub fn assemble_hifi(context: &Context) -> Result<Result<Finished, TooNoisy>> {
     for (round, phase) in hifi::ROUNDS.into_iter().zip(CORRECT) {
         stage = stage.then("correct", round, move |it| correct(context, it, round, phase)).checkpoint(save, load);
     }
+    let stage = stage.then("overlap", hifi::OVERLAPPING, |it| overlap(context, it)).checkpoint(save, load);
     let last = |Corrected { reads, spectrum }| match reads {
         Ok(reads) => lay_out_and_spell(context, reads, spectrum).map(Ok),
         Err(reason) => Ok(Err(reason)),
@@ -53,9 +59,17 @@ pub fn assemble_hifi(context: &Context) -> Result<Result<Finished, TooNoisy>> {
 
 fn cut(context: &Context) -> Result<Corrected> {
     context.enter(0, CUT);
-    let collectors =
-        context.scan_reads(|_| true, Collector::default, |it, number, batch| it.add(context.team, number, batch))?;
+    let add = |(collector, times): &mut (Collector, Vec<_>), number, batch: &Batch| {
+        let began = Instant::now();
+        collector.add(context.team, number, batch).map(|()| times.push((batch.summary().bases, began.elapsed())))
+    };
+    let (collectors, times): (_, Vec<_>) = context.scan_reads(|_| true, Default::default, add)?.into_iter().unzip();
+    let speed = counting_speed(times.concat(), context.team.threads());
+    let speeds = context.node.spans_hosts.then(|| context.team.gather_later(speed));
     let reads = Reads::number(context.team, collectors, context)?;
+    if let Some(speeds) = speeds {
+        share_hashes(context, &speeds.get(context.team)?);
+    }
     if reads.summary.ids > MOST_READS {
         return Err(context.fail(format!("at most {MOST_READS} long reads can be assembled together; give fewer")));
     }
@@ -70,6 +84,7 @@ fn correct(
 ) -> Result<Corrected> {
     let Ok(reads) = reads else { return Ok(Corrected { reads, spectrum }) };
     context.enter(0, phase);
+    revise_shares(context)?;
     let index = Index::new(context.team, reads, round, context)?;
     if phase == CORRECT[0] {
         spectrum = index.spectrum.clone();
@@ -81,11 +96,19 @@ fn correct(
     Ok(Corrected { reads, spectrum })
 }
 
+fn overlap(context: &Context, Corrected { reads, spectrum }: Corrected) -> Result<Corrected> {
+    let Ok(reads) = reads else { return Ok(Corrected { reads, spectrum }) };
+    context.enter(0, OVERLAP);
+    revise_shares(context)?;
+    let reads = Index::new(context.team, reads, hifi::OVERLAPPING, context)?.overlap(context.team, context)?;
+    Ok(Corrected { reads: Ok(reads), spectrum })
+}
+
 fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Result<Finished> {
     let (team, summary) = (context.team, reads.summary);
-    context.enter(0, OVERLAP);
-    let graph = thresh_hifi::overlap(team, Index::new(team, reads, hifi::OVERLAPPING, context)?, context)?;
     context.enter(0, LAYOUT);
+    revise_shares(context)?;
+    let graph = thresh_hifi::reduce(team, reads)?;
     let (graph_reads, lacking) = (graph.nodes, graph.bytes().saturating_sub(team.pool().limit()));
     if team.rank() == 0 && lacking > 0 {
         let (node, needed) = (context.node_id(), mebibytes(context.node.memory + lacking + lacking / 4));
@@ -96,7 +119,7 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
     }
     let tiles = Tiles::new(
         team,
-        graph.lay_out(team)?.purged(team, context.options, context.reads.summary.bases)?,
+        graph.lay_out(team, context.options)?.purged(team, context.options, context.reads.summary.bases)?,
         context.reads.batches,
     )?;
     context.enter(0, CONSENSUS);
@@ -107,6 +130,7 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
     let Spelt { sequences, figures, is_ploidy_doubtful } =
         thresh_hifi::spell(team, (context.options, &graph), tiles, scan, context)?;
     let used = HifiUse::new([summary.ids, summary.reads, graph_reads], &spectrum, &figures, is_ploidy_doubtful);
+    let used = HifiUse { unused_short_bases: context.withheld.map_or(0, |it| it.unused_bases()), ..used };
     let mut statistics = Statistics { hifi: Some(used), libraries: vec![library(context)], ..Statistics::default() };
     statistics.tally.spectrum = spectrum;
     Ok(Finished::new(sequences, graph, figures.scale(), statistics))
