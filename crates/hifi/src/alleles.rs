@@ -5,10 +5,11 @@ use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_rules::Options;
 use thresh_rules::hifi::alleles::{Allele, MOST_COPIES, Marker, Share, Sighting, Site, sightings};
-use thresh_rules::hifi::purge::{Stated, purged, seeks_alleles};
+use thresh_rules::hifi::purge::{Stated, purged};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all, together};
 
 use crate::graph::{Layout, gathered};
+use crate::read_set::ReadSet;
 use crate::reads::by_id;
 use crate::records::{Of, join};
 
@@ -32,19 +33,19 @@ impl Record<'_> for Seen {
 }
 
 impl Layout {
-    /// Makes alternates of the other haplotype, unless the options keep it.
+    /// Makes alternates of the other haplotype, unless the options keep it, and of the repeats that longer drafts hold.
     pub fn purged(mut self, team: &Team, options: &Options, read_bases: u64) -> Result<Self> {
-        if !seeks_alleles(options) {
-            return Ok(self);
-        }
         let (homes, reads) = (&self.reads.homes, &self.reads.reads);
-        let ([shares], [span]) = together(team, [homes.layout(team, self.reads.summary.reads)], |[channel]| {
-            let spans = channel.map((0..).zip(&self.drafts).collect(), |(number, draft), outbox| {
-                draft.shares(number).try_for_each(|share| outbox.send(homes.of(share.vertex.read()), &Of(share)))?;
-                Ok(draft.span().max(0) as u64)
+        let ([shares], [span, drafts]) =
+            together(team, [homes.layout(team, self.reads.summary.reads)], |[channel]| {
+                let spans = channel.map((0..).zip(&self.drafts).collect(), |(number, draft), outbox| {
+                    draft
+                        .shares(number)
+                        .try_for_each(|share| outbox.send(homes.of(share.vertex.read()), &Of(share)))?;
+                    Ok(draft.span().max(0) as u64)
+                })?;
+                Ok([spans.into_iter().sum(), self.drafts.len() as u64])
             })?;
-            Ok([spans.into_iter().sum()])
-        })?;
         let layout = BucketLayout::for_words(team, span / SPAN_PER_WORD);
         let (_, markers) = all_to_all(team, layout, shares.non_empty(), |home, outbox| {
             let reads = reads[home].read()?;
@@ -54,8 +55,11 @@ impl Layout {
                 markers.into_iter().try_for_each(|(key, marker)| outbox.send_by_hash(key, &(key, Of(marker))))
             })
         })?;
-        let (_, seen) =
-            all_to_all(team, layout, markers.non_empty(), |bucket, outbox| tell_sections(&markers, bucket, outbox))?;
+        let novel = ReadSet::new(drafts);
+        let (_, seen) = all_to_all(team, layout, markers.non_empty(), |bucket, outbox| {
+            tell_sections(&markers, bucket, &novel, outbox)
+        })?;
+        let novel = novel.of_team(team)?;
         let (_, alleles) =
             all_to_all(team, BucketLayout::with_buckets(team, 1), seen.non_empty(), |bucket, outbox| {
                 let mut all = Vec::from_iter(seen.take(bucket)?.records().map(|Seen(sighting)| sighting));
@@ -64,22 +68,25 @@ impl Layout {
                 alleles.try_for_each(|allele| outbox.send(0, &Of(allele)))
             })?;
         (self.drafts, self.is_ploidy_doubtful) =
-            purged(self.drafts, gathered(&alleles, 0)?, Stated::new(options, read_bases));
+            purged(self.drafts, gathered(&alleles, 0)?, |it| novel.contains(it), Stated::new(options, read_bases));
         Ok(self)
     }
 }
 
 /// Sends what the markers of one bucket say to the owners of their sections. Only a few places of each are held.
-fn tell_sections(markers: &Inbox, bucket: usize, outbox: &mut Outbox) -> Result<()> {
-    let (mut counts, mut places) = (HashMap::<u64, usize>::default(), Vec::new());
+/// The longest draft that has each is `novel`.
+fn tell_sections(markers: &Inbox, bucket: usize, novel: &ReadSet, outbox: &mut Outbox) -> Result<()> {
+    let (mut counts, mut places) = (HashMap::<u64, (usize, u32)>::default(), Vec::new());
     markers.buckets().drain(bucket, |records| {
         for (key, Of(marker)) in <(u64, Of<Marker>)>::read_all(records) {
-            let count = counts.entry(key).or_default();
+            let (count, longest) = counts.entry(key).or_insert((0, u32::MAX));
+            *longest = marker.site.draft.min(*longest);
             places.extend((*count <= MOST_COPIES).then_some((key, marker)));
             *count += 1;
         }
         Ok(())
     })?;
+    counts.into_values().for_each(|(_, longest)| novel.insert(longest));
     places.sort_unstable_by_key(|it| it.0);
     let (keys, places): (Vec<u64>, Vec<Marker>) = places.into_iter().unzip();
     let mut rest = &places[..];

@@ -9,7 +9,7 @@ use std::num::Wrapping;
 use foldhash::HashMap;
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{BasesBuf, ContigList, Sequence, SequenceBuf, Sequences, StoredContigs, UnitigGraph};
+use thresh_graph::{BasesBuf, ContigList, Sequence, SequenceBuf, Sequences, StoredContigs};
 use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::hifi::spell::Vote;
@@ -39,10 +39,10 @@ const ALTERNATE: u32 = 2;
 
 type Checksum = Wrapping<u64>;
 
-/// Spells all tiles. The `graph` is empty. `scan` must call its argument once for each batch of the reads, on some node.
+/// Spells all tiles. `scan` must call its argument once for each batch of the reads, on some node.
 pub fn spell(
     team: &Team,
-    (options, graph): (&Options, &UnitigGraph),
+    options: &Options,
     mut tiles: Tiles,
     scan: impl FnOnce(&(dyn Fn(usize, &Batch) -> Result<()> + Sync)) -> Result<()>,
     watcher: &dyn Watcher,
@@ -59,7 +59,7 @@ pub fn spell(
     let written = team.map(pieces.non_empty(), |bucket| Writer::write_bucket(team, options, &pieces, bucket))?;
     let (lists, read_back): (Vec<_>, Vec<Checksum>) = written.into_iter().unzip();
     let (contigs, alternates) = lists.into_iter().map(|[contigs, alternates]| (contigs, alternates)).unzip();
-    let sequences = Sequences::of_lists(team, graph, contigs, alternates)?;
+    let sequences = Sequences::without_graph(team, HEADER_K, [contigs, alternates])?;
     watcher.verify("the sorted contigs, with those left out,", sequences.accounted_for, sequences.listed)?;
     let figures = team.for_each(sequences.contigs.chunks(), Figures::default, |figures, chunk| {
         sequences.contigs.for_each(chunk, |_, it| {

@@ -1,4 +1,4 @@
-//! A set of reads that every node has in full, at one bit for each.
+//! A set of reads, or of drafts, that every node has in full, at one bit for each.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 

@@ -84,12 +84,17 @@ pub struct Sequences {
 impl Sequences {
     /// Puts the contigs and alternates in canonical form and order, without duplicates and without what a longer contig holds.
     pub fn sorted(self) -> Self {
-        let Self { k, contigs, alternates, scaffolds } = self;
+        let Self { k, contigs, alternates, scaffolds } = self.in_order();
         with_width!(k, W => {
-            let (contigs, alternates) = (sorted::<W>(contigs, k), sorted::<1>(alternates, KEY_BASES));
             let alternates = not_held::<W>(&alternates, 1, &contigs, k);
             Self { k, contigs: not_held::<W>(&contigs, LEAST_HELD_KMERS, &contigs, k), alternates, scaffolds }
         })
+    }
+
+    /// The same, but what a longer contig holds stays.
+    pub(crate) fn in_order(self) -> Self {
+        let contigs = with_width!(self.k, W => sorted::<W>(self.contigs, self.k));
+        Self { contigs, alternates: sorted::<1>(self.alternates, KEY_BASES), ..self }
     }
 
     /// Adds the scaffolds of the sorted contigs, in canonical form and order.

@@ -13,7 +13,7 @@ use thresh_rules::hifi::choice::{Probes, probe, sampled_seeds, suffice};
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
-use thresh_rules::hifi::purge::{Stated, purged, seeks_alleles};
+use thresh_rules::hifi::purge::{Stated, purged};
 use thresh_rules::hifi::seeds::{Counted, GREATEST_COUNT, Place, seeds};
 use thresh_rules::hifi::spell::{Piece, Vote};
 use thresh_rules::hifi::tiles::Voter;
@@ -67,12 +67,10 @@ pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) ->
         reads = corrected.into_iter().filter(|(_, read)| read.is_usable()).collect();
     }
     let overlaps = Index::new(&reads, hifi::OVERLAPPING).map(|read, matches, depth| read.overlaps(matches, depth));
-    let mut drafts = string_graph(&reads, &overlaps).lay_out(options);
-    if seeks_alleles(options) {
-        let alleles = alleles(&drafts, &reads);
-        (drafts, _) = purged(drafts, alleles, Stated::new(options, read_bases));
-    }
-    let sequences = spell(&drafts, &reads, &overlaps, &given, options).sorted();
+    let drafts = string_graph(&reads, &overlaps).lay_out(options);
+    let (alleles, novel) = alleles(&drafts, &reads);
+    let (drafts, _) = purged(drafts, alleles, |draft| novel.contains(&draft), Stated::new(options, read_bases));
+    let sequences = spell(&drafts, &reads, &overlaps, &given, options).in_order();
     let (mut figures, mut gfa) = (Figures::default(), GFA_HEADER.to_vec());
     for (name, contig) in (0..).zip(&sequences.contigs) {
         // The reference has no use for the telomeres.
@@ -206,7 +204,8 @@ fn string_graph(reads: &Reads, overlaps: &BTreeMap<ReadId, Overlaps>) -> Graph {
     Graph::new(nodes.values().copied().collect(), needed.collect())
 }
 
-fn alleles(drafts: &[Draft], reads: &Reads) -> Vec<Allele> {
+/// The alleles of all sections, and the drafts that have a pair of tokens which no longer one has.
+fn alleles(drafts: &[Draft], reads: &Reads) -> (Vec<Allele>, HashSet<u32>) {
     let (mut places, mut sections) = (HashMap::<u64, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
     for share in (0..).zip(drafts).flat_map(|(number, draft)| draft.shares(number)) {
         for (key, marker) in share.markers(&reads[&share.vertex.read()].tokens) {
@@ -214,7 +213,8 @@ fn alleles(drafts: &[Draft], reads: &Reads) -> Vec<Allele> {
         }
     }
     places.values().flat_map(|it| sightings(it)).for_each(|it| sections.entry(it.0.section()).or_default().push(it));
-    sections.values().filter_map(|it| Allele::of_section(it)).collect()
+    let novel = places.values().filter_map(|all| all.iter().map(|it| it.site.draft).min()).collect();
+    (sections.values().filter_map(|it| Allele::of_section(it)).collect(), novel)
 }
 
 fn spell(

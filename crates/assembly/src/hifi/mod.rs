@@ -128,7 +128,7 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
     };
     let graph = UnitigGraph::restore(team, HEADER_K, 0, |_| unreachable!("it has no parts"))?;
     let Spelt { sequences, figures, is_ploidy_doubtful } =
-        thresh_hifi::spell(team, (context.options, &graph), tiles, scan, context)?;
+        thresh_hifi::spell(team, context.options, tiles, scan, context)?;
     let used = HifiUse::new([summary.ids, summary.reads, graph_reads], &spectrum, &figures, is_ploidy_doubtful);
     let used = HifiUse { unused_short_bases: context.withheld.map_or(0, |it| it.unused_bases()), ..used };
     let mut statistics = Statistics { hifi: Some(used), libraries: vec![library(context)], ..Statistics::default() };

@@ -91,6 +91,11 @@ impl Sequences {
         Self::sort(team, graph, [contigs, alternates], true, || Ok(()))
     }
 
+    /// Takes contigs and alternates that are not paths through a [`UnitigGraph`], and only sorts and names them.
+    pub fn without_graph(team: &Team, k: usize, lists: [Vec<StoredContigs>; 2]) -> Result<Self> {
+        Self::order(team, k, lists, Vec::new(), KmerChecksum::default())
+    }
+
     /// Sorts the scaffolds in the lists of all nodes, and adds them to the checksums.
     pub fn add_scaffolds(&mut self, team: &Team, lists: Vec<StoredContigs>) -> Result<()> {
         let (k, lists) = (self.contigs.k, lists.into_iter().map(|list| (list, Vec::new())).collect());

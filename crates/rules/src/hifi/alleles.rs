@@ -92,15 +92,15 @@ impl Draft {
 }
 
 impl Share {
-    /// The pairs of tokens in it with their keys, given the tokens of the member's first strand.
+    /// The pairs of tokens in it with their keys, given the tokens of the member's first strand. Weak ones are left out.
     pub fn markers(self, tokens: &[Token]) -> Vec<(u64, Marker)> {
         let tokens = if self.vertex.is_reversed() { flipped(tokens).collect() } else { tokens.to_vec() };
         let ([first, after], len, whole) = (self.unused.map(usize::from), tokens.len(), span(&tokens));
         let mut before = span(&tokens[..first.max(1) - 1]);
         let marker = |cut: usize| {
             before += tokens[cut - 1].span();
-            let (tokens, spans, seed) =
-                ([cut as u16, (len - cut) as u16], [before, whole - before], seed_of(&tokens[cut - 1..=cut], 0)?);
+            let pair = Some(&tokens[cut - 1..=cut]).filter(|pair| !pair.iter().any(|it| it.is_weak()))?;
+            let (tokens, spans, seed) = ([cut as u16, (len - cut) as u16], [before, whole - before], seed_of(pair, 0)?);
             let site =
                 Site { draft: self.draft, position: self.position + before as i32, member: self.member, tokens, spans };
             Some((seed.key, Marker { site, is_reversed: seed.at == 1 }))

@@ -1,5 +1,7 @@
 //! The consensus of the bases that some reads have between the same two cuts.
 
+use std::cmp::Reverse;
+
 use crate::long_reads::polished;
 
 /// So many reads vote on a telomere up to its end.
@@ -34,7 +36,9 @@ pub(super) fn consensus(spellings: &[&[u8]], out: &mut Vec<u8>) {
     out.extend(median_runs(spellings).unwrap_or_else(|| {
         let mut by_len = spellings.to_vec();
         by_len.sort_unstable_by_key(|bases| (bases.len(), *bases));
-        polished(by_len[by_len.len() / 2], spellings)
+        let (median, equal) = (by_len[by_len.len() / 2].len(), by_len.chunk_by(|a, b| a == b));
+        let draft = equal.max_by_key(|all| (all.len(), Reverse(all[0].len().abs_diff(median))));
+        polished(draft.expect("there is a spelling")[0], spellings)
     }));
 }
 

@@ -6,13 +6,12 @@ use std::ops::Range;
 use super::Vertex;
 use super::graph::Graph;
 use super::overlaps::Arc;
-use super::purge::seeks_alleles;
-use crate::Options;
+use crate::{Haplotypes, Options};
 
 /// A path of fewer reads than this, with those that they contain, is left out.
 const LEAST_WEIGHT: u64 = 3;
 /// Cleaning makes alternates only of paths with fewer compressed bases than this.
-const LONGEST_REMOVED: i64 = 80_000;
+const LONGEST_REMOVED: i64 = 40_000;
 
 /// A short one is an allele if its reads have this percentage of the usual support. Otherwise it is an error that recurs.
 const ALLELE_PERCENT: i64 = 40;
@@ -31,7 +30,7 @@ pub struct Member {
 }
 
 /// A path of reads that is to be spelt.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Draft {
     /// The reads, in order.
     pub members: Vec<Member>,
@@ -39,6 +38,8 @@ pub struct Draft {
     pub is_circular: bool,
     /// Whether it is written to `alternates.fa`.
     pub is_alternate: bool,
+    /// The arcs that lead on from its first end and from its last, as long as it is a path of the graph.
+    pub links: [Vec<Arc>; 2],
 }
 
 /// The compressed bases before each of some consecutive members.
@@ -92,7 +93,7 @@ impl Graph {
             path.len() > MOST_ERRONEOUS_READS || path.len() > 1 && 100 * support >= ALLELE_PERCENT * usual_support
         };
         let removed = self.drafts(is_well_read);
-        let longest = if seeks_alleles(options) { LONGEST_REMOVED } else { 0 };
+        let longest = if options.haplotypes == Haplotypes::Keep { 0 } else { LONGEST_REMOVED };
         drafts.extend(removed.into_iter().map(|it| Draft { is_alternate: it.span() < longest, ..it }));
         drafts.sort_by_cached_key(|draft| (draft.is_alternate, Reverse(draft.span())));
         drafts
@@ -114,15 +115,11 @@ impl Graph {
         let (first, last) = (path[0], path[path.len() - 1]);
         let closing = self.arc(last, first).filter(|_| may_close);
         let entries = path.windows(2).map(|two| self.arc(two[0], two[1]).expect("it is a path"));
-        let member = |arc: Arc| {
-            let node = self.node(arc.to);
-            Member {
-                entry: Arc { to: Vertex::new(node.id, arc.to.is_reversed()), ..arc },
-                span: node.span,
-                weight: node.weight,
-            }
-        };
+        let by_id = |arc: Arc| Arc { to: Vertex::new(self.node(arc.to).id, arc.to.is_reversed()), ..arc };
+        let member =
+            |arc: Arc| Member { entry: by_id(arc), span: self.node(arc.to).span, weight: self.node(arc.to).weight };
+        let links = [first.flipped(), last].map(|end| self.arcs(end).iter().copied().map(by_id).collect());
         let entries = [closing.unwrap_or(Arc { to: first, ..Arc::default() })].into_iter().chain(entries);
-        Draft { members: entries.map(member).collect(), is_circular: closing.is_some(), is_alternate: false }
+        Draft { members: entries.map(member).collect(), is_circular: closing.is_some(), is_alternate: false, links }
     }
 }

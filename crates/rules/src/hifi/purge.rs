@@ -2,10 +2,12 @@
 //!
 //! The [alleles](super::alleles) of neighbouring sections make *runs*. The runs of a draft are cut out of it, and what is left are its
 //! *pieces*. Where a run of a heterozygous sample goes on to the end of the longer draft, the piece that follows is joined to that end. So each haplotype
-//! carries the contig across the other's breaks.
+//! carries the contig across the other's breaks. So do the arcs of the graph, once only one of them is left.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
+use super::Vertex;
 use super::alleles::{Allele, SECTION, Site};
 use super::layout::{Draft, Member, positions, quantile};
 use super::overlaps::Arc;
@@ -205,6 +207,38 @@ impl Pieces {
             End { joint: Some((allele.other.site, last, side)), ..End::at(allele.other.site) };
     }
 
+    /// Joins the ends that the graph links, where all its other ways have been purged. Repeats that others hold still are in the way.
+    fn follow_links(&mut self, drafts: &[Draft], is_novel: impl Fn(u32) -> bool) {
+        let outer = |draft: &Draft, side: usize| [0, draft.members.len() - 1][side];
+        let inward = |draft: &Draft, side: usize| Vertex(draft.members[outer(draft, side)].entry.to.0 ^ side as u32);
+        // For the first vertex of each draft on either strand, the open end of a piece that is there.
+        let mut entries = BTreeMap::<Vertex, Option<(usize, usize)>>::new();
+        for (_, draft) in (0..).zip(drafts).filter(|it| !is_novel(it.0)) {
+            entries.extend([0, 1].map(|side| (inward(draft, side), None)));
+        }
+        for (number, side) in (0..self.0.len()).flat_map(|number| [(number, 0), (number, 1)]) {
+            let (draft, end) = (&drafts[self.0[number].draft], self.0[number].ends[side]);
+            if end.member == outer(draft, side) && !draft.is_circular {
+                entries.insert(inward(draft, side), end.joint.is_none().then_some((number, side)));
+            }
+        }
+        let only_way = |(number, side): (usize, usize)| {
+            let links = drafts[self.0[number].draft].links[side].iter();
+            match Vec::from_iter(links.filter_map(|arc| Some((*arc, *entries.get(&arc.to)?))))[..] {
+                [(arc, Some(to))] => Some((arc, to)),
+                _ => None,
+            }
+        };
+        let is_mutual =
+            |&(from, (_, to)): &(_, (_, (usize, usize)))| from < to && only_way(to).map(|it| it.1) == Some(from);
+        let ways = entries.values().flatten().filter_map(|&from| Some((from, only_way(from)?)));
+        for (from, (arc, to)) in Vec::from_iter(ways.filter(is_mutual)) {
+            let site = |tokens, span| Site { draft: 0, position: 0, member: 0, tokens: [tokens; 2], spans: [span; 2] };
+            self.0[from.0].ends[from.1].joint = Some((site(arc.after, arc.overlap), to.0, to.1));
+            self.0[to.0].ends[to.1].joint = Some((site(arc.before, 0), from.0, from.1));
+        }
+    }
+
     /// The drafts that the chains of pieces make.
     fn joined(&self, drafts: &[Draft]) -> Vec<Draft> {
         let (mut is_left, mut joined) = (vec![true; self.0.len()], Vec::new());
@@ -224,7 +258,7 @@ impl Pieces {
                 (next, left_at) = (joint.map(|it| (it.1, it.2)), joint.map(|it| (it.0, 1 - side)));
             }
             let is_circular = drafts[self.0[first.0].draft].is_circular;
-            joined.extend((!members.is_empty()).then_some(Draft { members, is_circular, is_alternate: false }));
+            joined.extend((!members.is_empty()).then_some(Draft { members, is_circular, ..Draft::default() }));
         }
         joined
     }
@@ -240,8 +274,8 @@ impl Pieces {
                 if first > start + 1 || first == start + len {
                     rest.push(Draft {
                         members: draft.part(start..first, false),
-                        is_circular: false,
                         is_alternate: true,
+                        ..Draft::default()
                     });
                 }
                 start = last + 1;
@@ -251,16 +285,10 @@ impl Pieces {
     }
 }
 
-/// Whether the options let any alleles be taken out of the contigs.
-pub fn seeks_alleles(options: &Options) -> bool {
-    options.haplotypes != Haplotypes::Keep
-}
-
 /// What the user has said about the haplotypes.
 #[derive(Clone, Copy)]
 pub struct Stated {
-    /// That all near copies are haplotypes.
-    collapses: bool,
+    haplotypes: Haplotypes,
     /// The compressed bases in one haplotype.
     genome_span: Option<u64>,
 }
@@ -270,16 +298,24 @@ impl Stated {
     pub fn new(options: &Options, read_bases: u64) -> Self {
         let size = options.genome_size.or(options.copy_depth_tenths.map(|tenths| 10 * read_bases / tenths.max(1)));
         let genome_span = size.map(|size| size / 100 * COMPRESSED_PERCENT);
-        Self { collapses: options.haplotypes == Haplotypes::Collapse, genome_span }
+        Self { haplotypes: options.haplotypes, genome_span }
     }
 }
 
 /// The drafts without their other haplotype, and then the alternates. `alleles` are those of all sections, in any order.
+/// A draft `is_novel` if it has a pair of tokens that no longer one has. Any other is a repeat that those hold, and becomes an alternate.
 ///
 /// Also says whether most of the genome was in pairs that could as well be two subgenomes.
-pub fn purged(mut drafts: Vec<Draft>, mut alleles: Vec<Allele>, stated: Stated) -> (Vec<Draft>, bool) {
+pub fn purged(
+    mut drafts: Vec<Draft>,
+    mut alleles: Vec<Allele>,
+    is_novel: impl Fn(u32) -> bool,
+    stated: Stated,
+) -> (Vec<Draft>, bool) {
     let alternates = drafts.split_off(drafts.partition_point(|draft| !draft.is_alternate));
+    alleles.retain(|_| stated.haplotypes != Haplotypes::Keep);
     alleles.sort_unstable();
+    let collapses = stated.haplotypes == Haplotypes::Collapse;
     let mut runs = vec![Vec::new(); drafts.len()];
     for alleles in alleles.chunk_by(|a, b| a.own.draft == b.own.draft) {
         let number = alleles[0].own.draft as usize;
@@ -289,22 +325,28 @@ pub fn purged(mut drafts: Vec<Draft>, mut alleles: Vec<Allele>, stated: Stated) 
     // Close subgenomes look just like haplotypes, but make the genome as large as the drafts.
     let fits_size = stated.genome_span.map(|span| 3 * all as u64 <= 4 * span);
     // More than two copies are haplotypes only on the user's word.
-    let is_pair = |run: &Run| !run.is_tied() || stated.collapses;
+    let is_pair = |run: &Run| !run.is_tied() || collapses;
     let pairs = || runs.iter().flatten().filter(|run| is_pair(run));
     let in_pairs = pairs().map(Run::span).sum::<i64>();
-    let is_heterozygous = stated.collapses || 100 * in_pairs >= HETEROZYGOUS_PERCENT * all && fits_size != Some(true);
+    let is_heterozygous = collapses || 100 * in_pairs >= HETEROZYGOUS_PERCENT * all && fits_size != Some(true);
     let is_doubtful = is_heterozygous
-        && !stated.collapses
+        && !collapses
         && fits_size.is_none()
         && 2 * pairs().filter(|run| run.is_near()).map(Run::span).sum::<i64>() < in_pairs;
     let haplotype_depth = quantile(pairs().map(|run| (run.depth(&drafts), run.sections)).collect(), 50);
     let (full_depth, mut pieces) = (full_depth(&drafts), Pieces::default());
     // Two drafts that each have the reads of both haplotypes are two copies.
     let is_allele = |run: &Run| is_heterozygous && is_pair(run) && 3 * run.depth(&drafts) < 5 * haplotype_depth;
-    for (number, mut runs) in runs.into_iter().enumerate() {
+    for (number, mut runs) in runs.into_iter().enumerate().filter(|it| is_novel(it.0 as u32)) {
         runs.retain(|run| is_allele(run) || run.is_thin(&drafts, full_depth));
+        // Chance makes some duplications thin, and their flanks must stay.
+        let is_nearly_all = 5 * runs.iter().map(Run::span).sum::<i64>() >= 4 * drafts[number].span();
+        runs.retain(|run| is_heterozygous || is_nearly_all || run.span() > LONGEST_INSERTION);
         runs.iter_mut().for_each(|run| run.may_join = is_allele(run) && run.sections >= FEWEST_TO_JOIN);
         pieces.add(number, &runs, &drafts);
+    }
+    if is_heterozygous {
+        pieces.follow_links(&drafts, is_novel);
     }
     let mut contigs = pieces.joined(&drafts);
     contigs.sort_by_cached_key(|draft| Reverse(draft.span()));

@@ -11,7 +11,7 @@ use super::consensus::{consensus, of_open_ended};
 use super::figures::begins_with_telomere;
 use super::tiles::{Ballot, Tile};
 use super::{Bases, Cut, Cutter, ReadId, Token, Vertex, flipped, span};
-use crate::long_reads::reverse_complement;
+use crate::long_reads::{polished, reverse_complement};
 
 /// A read is looked for so many compressed bases from where it is expected.
 const SLACK: i64 = 600;
@@ -21,6 +21,9 @@ const MOST_TRIES: usize = 4;
 const MOST_VOTES: usize = 31;
 /// Fewer reads than this cannot outvote their errors. A contig ends where they go on alone, and within it their bases are doubtful.
 const FEWEST_VOTES: u32 = 3;
+/// A stretch of more bases than this is an array of a short unit. Unless so many reads have both of its cuts, those with one vote too.
+const LONG_STRETCH: usize = 500;
+const ENOUGH_VOTES: usize = 9;
 /// Stands for a cut that a read lacks.
 const UNKNOWN: u32 = u32::MAX;
 
@@ -107,13 +110,18 @@ impl<'a> Placed<'a> {
         Some(from.min(to)..from.max(to))
     }
 
-    /// Its bases beyond a cut, on one side of the tile, if they end in a telomere, which has no cuts of its own. They run outwards.
-    fn telomere(&self, cut: usize, side: usize) -> Option<Vec<u8>> {
+    /// Its bases beyond a cut that it has, on one side of the tile. They run outwards.
+    fn beyond(&self, cut: usize, side: usize) -> Option<Vec<u8>> {
         let (at, len, is_at_read_end) =
             (self.base_at(cut)?, self.vote.bases.len, (side == 1) != self.vote.ballot.is_reversed);
         let mut bases = Vec::new();
-        self.vote.bases.unpack(if is_at_read_end { at..len } else { 0..at }, is_at_read_end, &mut bases);
-        begins_with_telomere(&bases).then(|| reverse_complement(&bases))
+        self.vote.bases.unpack(if is_at_read_end { at..len } else { 0..at }, !is_at_read_end, &mut bases);
+        Some(bases)
+    }
+
+    /// The same, if they end in a telomere, which has no cuts of its own.
+    fn telomere(&self, cut: usize, side: usize) -> Option<Vec<u8>> {
+        self.beyond(cut, side).filter(|bases| begins_with_telomere(&reverse_complement(bases)))
     }
 
     fn unpack(&self, range: Range<usize>, out: &mut Vec<u8>) {
@@ -178,6 +186,16 @@ impl Tile {
     }
 }
 
+/// The bases between two cuts, once the reads that have the first have voted on them, and then those that have the second.
+fn polished_from_both_ends(mut bases: Vec<u8>, [from, to]: [usize; 2], reads: &[Placed]) -> Vec<u8> {
+    for (cut, side) in [(from, 1), (to, 0)] {
+        let versions = Vec::from_iter(reads.iter().filter_map(|read| read.beyond(cut, side)).take(MOST_VOTES));
+        let versions = Vec::from_iter(versions.iter().map(|it| &it[..it.len().min(bases.len() + LONG_STRETCH)]));
+        bases = reverse_complement(&polished(&bases, &versions));
+    }
+    bases
+}
+
 /// Appends the bases from the first of the `firm` cuts to the last. The reads are in the order of their first cuts.
 fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
     let (mut waiting, mut passing) = (reads.iter().peekable(), Vec::<&Placed>::new());
@@ -208,6 +226,10 @@ fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
         }
         let earlier = piece.bases.len();
         consensus(&Vec::from_iter(ranges.iter().map(|range| &text[range.clone()])), &mut piece.bases);
+        if voting.len() < ENOUGH_VOTES && piece.bases.len() - earlier > LONG_STRETCH {
+            let draft = piece.bases.split_off(earlier);
+            piece.bases.extend(polished_from_both_ends(draft, [from, firm[next]], reads));
+        }
         if voting.len() < FEWEST_VOTES as usize {
             let joined = piece.doubtful.pop_if(|last| last.end == earlier);
             piece.doubtful.push(joined.map_or(earlier, |it| it.start)..piece.bases.len());

@@ -124,7 +124,12 @@ fn deep_reads_of_the_same_genome_take_the_place_of_short_ones() {
     let (sandbox, thin, foreign) =
         (sample("--long-coverage 20"), sample("--long-coverage 7"), sample("--long-coverage 20 --seed 2"));
     let run = |long: &str| {
-        let log = sandbox.run(&format!("assemble -t 3 --nodes 3 --force -o out L1_R1.fq L1_R2.fq {long}"));
+        let job = sandbox
+            .command(&format!("assemble -t 3 --nodes 3 --force -o out L1_R1.fq L1_R2.fq {long}"))
+            .output()
+            .unwrap();
+        let log = String::from_utf8(job.stderr).unwrap();
+        assert!(job.status.success(), "{log}");
         sandbox.run(&format!("reference -t 3 --force -o expected L1_R1.fq L1_R2.fq {long}"));
         sandbox.assert_same("out", "expected", long);
         let unused = sandbox.json("out/run.json")["hifi"]["unused_short_bases"].as_u64();

@@ -1,0 +1,30 @@
+# HiFi beside short reads: which way to take
+
+**The problem.** With 30x of pairs and 25x of HiFi, thresh assembled the pairs and only joined their contigs. Leaving the pairs out gave far longer contigs, and users had to know that.
+
+## Where the two ways cross
+
+Each sample has 4 Mb (seed 21) and 30x of pairs. A cell has the auNGA in Mb, the contigs, the percentage that is covered, and the cuts per Mb. Each is one run of `49f3ea03`.
+
+| Sample | HiFi | Peak of the seeds | Pairs, joined by HiFi | HiFi alone |
+|---|---|---|---|---|
+| `cereal`, inbred | 6x | 5 | 0.42 / 73 / 96.3 / 1.5 | 0.40 / 21 / 95.4 / 177 |
+| | 9x | 7 | 0.81 / 61 / 97.0 / 1.0 | 1.13 / 8 / 99.4 / 33 |
+| | 12x | 10 | 0.81 / 61 / 97.0 / 1.0 | 1.32 / 5 / 100 / 15 |
+| | 16x | 14 | 0.81 / 60 / 97.0 / 0.8 | 1.21 / 5 / 99.6 / 5.7 |
+| `plant`, 0.5% heterozygous | 9x | 4 | 0.81 / 184 / 99.9 / 4.6 | 0.26 / 19 / 85.7 / 384 |
+| | 12x | 5 | 0.68 / 200 / 99.8 / 3.9 | 0.73 / 6 / 97.6 / 169 |
+| | 16x | 7 | 0.89 / 190 / 99.8 / 3.9 | 1.06 / 4 / 98.7 / 33 |
+| | 24x | 11 | 0.68 / 205 / 99.7 / 4.2 | 1.09 / 3 / 99.0 / 4.3 |
+
+The lengths cross at a peak of 5 to 7, but the bases are then wrong thirty times as often. The switch is at a peak of 10, where that is about one base in 100 kb. The peak is that of one haplotype, so one threshold serves both samples.
+
+## How it is decided
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| The depth | The peak of 100,000 sampled seeds. That cuts the long reads once more | The short reads' estimate of the genome comes after counting, and says nothing of the long reads' errors or haplotypes. The first round's own counts would cost the usual job with 5x a shuffle of all seeds |
+| The same genome? | 2,000 short reads are looked for by 32-mers, and 80% must be found | Without it, deep reads of another species, of one region or of a plastid would take the sample's place |
+| An option | None: `-k` and `--min-count` already ask for k-mers | |
+
+The short reads could still polish the contigs between 6x and 16x. That would give the best of both, and has not been tried.
