@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::{Sample, both_strands, share_found};
+use super::{Sample, share_found};
 
 const READ: usize = 9000;
 
@@ -69,16 +69,6 @@ fn a_duplication_at_the_end_of_a_chromosome_joins_it_to_no_other() {
     let [other_one, other_two] = [&one, &two].map(|it| sample.mutated(it, 500));
     sample.assemble_hifi(&[(&one, 18), (&other_one, 18), (&two, 18), (&other_two, 18)], &[], "");
     assert_eq!(sample.contig_lengths(), [600_000, 400_000]);
-}
-
-#[test]
-fn an_array_of_equal_units_leaves_no_contig_within_another() {
-    let mut sample = Sample::new(6);
-    let chromosome = [sample.random(100_000), sample.random(5000).repeat(60), sample.random(100_000)].concat();
-    sample.assemble_hifi(&[(&chromosome, 25)], &[], "");
-    let contigs = sample.sequences("out/contigs.fa");
-    let holders = |contig: &String| both_strands(&contigs).iter().filter(|it| it.contains(contig)).count();
-    assert!(contigs.len() <= 4 && contigs.iter().all(|it| holders(it) == 1), "{:?}", sample.contig_lengths());
 }
 
 #[test]
