@@ -191,7 +191,7 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     let _lock = state.lock_node(args.rank, TIME_FOR_ORPHANS)?;
     let disk = Arc::new(NodeDisk::open(&state, &placement, args.rank)?);
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-    let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
+    let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).sharing_memory(memory::ring_bytes(&config)));
     let tell_launcher = |_: &Node, outcome: &Outcome| {
         let mut outcome = outcome.clone();
         match &mut outcome {

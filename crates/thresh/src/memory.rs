@@ -33,6 +33,11 @@ const MEMORY_PER_WARMED_BYTE: u64 = 2;
 /// A node with less than this many times its least possible memory is *short*. It cannot afford huge pages that are only
 /// partly in use.
 const HUGE_PAGE_SLACK: u64 = 3;
+/// The nodes of one command send through memory if they are no more than so many, and if a byte in so many of a node's memory
+/// makes a ring of a useful size. A node has about thirty rings in use, its peers' included.
+const MOST_SHARING_NODES: usize = 8;
+const MEMORY_PER_RING_BYTE: u64 = 1024;
+const RING_BYTES: (u64, u64) = (256 << 10, 1 << 20);
 /// The search for later windows ends after this long, since the other nodes are waiting.
 const TIME_FOR_WINDOWS: Duration = Duration::from_secs(2);
 /// The search for the longest record ends after about so much text of all files, for the same reason.
@@ -86,6 +91,12 @@ fn warm(batch_sizes: mpsc::Receiver<usize>, most_bytes: usize) {
 fn set_purge_delay(milliseconds: std::ffi::c_long) {
     // SAFETY: the option is one word that other threads only read, and any of its values is valid for them.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, milliseconds) };
+}
+
+/// The size of the rings through which a node sends to the others that its command has started, if it has room for those.
+pub fn ring_bytes(config: &Config) -> Option<usize> {
+    let bytes = (config.memory / MEMORY_PER_RING_BYTE).min(RING_BYTES.1);
+    (config.spec.peers.len() <= MOST_SHARING_NODES && bytes >= RING_BYTES.0).then_some(bytes as usize)
 }
 
 /// Keeps what this process reads within what a node with this configuration has memory for.

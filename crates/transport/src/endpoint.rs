@@ -25,6 +25,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
+use crate::shared::try_sharing;
 use crate::socket::Socket;
 use crate::tags::Tags;
 use crate::{Secret, tls};
@@ -36,6 +37,8 @@ const DIAL_ATTEMPTS: usize = 3;
 /// In TLS 1.3 the client finishes its handshake before the server has checked the client's key. The server sends this
 /// byte once it has accepted the key, and the client waits for it, so that a refusal is reported by `dial`.
 const WELCOME: u8 = 1;
+/// A client that would like to share memory lists this after its tags.
+const SHARING: &[u8] = b"memory";
 /// The most encrypted bytes that a stream buffers for one system call. This is also the most that it holds while its
 /// peer is slow to read.
 const WRITE_BYTES_MAX: usize = 128 << 10;
@@ -58,6 +61,7 @@ pub struct Endpoint {
     server: Arc<ServerConfig>,
     tags: Arc<Tags>,
     sent: Arc<AtomicU64>,
+    ring_bytes: Option<usize>,
 }
 
 impl Endpoint {
@@ -66,14 +70,21 @@ impl Endpoint {
         let tags = Arc::new(Tags::new(secret));
         let (client, server) =
             tls::configure(secret, tags.clone()).expect("any seed is an Ed25519 key, and ring has TLS 1.3");
-        Self { connector: Arc::new(client).into(), server: server.into(), tags, sent: Arc::default() }
+        Self { connector: Arc::new(client).into(), server: server.into(), tags, sent: Arc::default(), ring_bytes: None }
+    }
+
+    /// Given a size, it writes into a ring of that size in place of the socket, wherever the other end does so too and is on the
+    /// same host. It must then dial only processes of the same build.
+    pub fn sharing_memory(self, ring_bytes: Option<usize>) -> Self {
+        Self { ring_bytes, ..self }
     }
 
     fn socket(&self, tcp: TcpStream) -> io::Result<Socket> {
         Socket::new(tcp, self.sent.clone())
     }
 
-    /// The bytes that this endpoint and its clones have sent over all their connections, with those that TLS adds.
+    /// The bytes that this endpoint and its clones have sent over all their connections, with those that TLS adds
+    /// and those that have passed through memory.
     pub fn sent_bytes(&self) -> u64 {
         self.sent.load(Relaxed)
     }
@@ -98,12 +109,18 @@ impl Endpoint {
     async fn dial_once(&self, address: &str) -> io::Result<Stream> {
         let socket = self.socket(TcpStream::connect(address).await?)?;
         let unused_name = ServerName::try_from("thresh").expect("a valid host name");
-        let mut stream = self.connector.with_alpn(self.tags.for_new_connection()).connect(unused_name, socket).await?;
+        let mut tags = self.tags.for_new_connection();
+        tags.extend(self.ring_bytes.map(|_| SHARING.into()));
+        let mut stream = self.connector.with_alpn(tags).connect(unused_name, socket).await?;
         let (socket, session) = stream.get_mut();
         socket.trust();
         session.set_buffer_limit(Some(WRITE_BYTES_MAX));
         stream.read_u8().await?;
-        Ok(Box::new(TlsStream::Client(stream)))
+        self.finish(TlsStream::Client(stream), self.ring_bytes.is_some()).await
+    }
+
+    async fn finish(&self, stream: TlsStream<Socket>, may_share: bool) -> io::Result<Stream> {
+        if may_share { Box::pin(try_sharing(stream, self.ring_bytes)).await } else { Ok(Box::new(stream)) }
     }
 
     /// Accepts connections until the future is dropped, and passes each authenticated one to `on_stream`, which must
@@ -137,21 +154,23 @@ fn was_dropped(error: &io::Error) -> bool {
 async fn admit(endpoint: Endpoint, tcp: TcpStream) -> io::Result<Stream> {
     // TLS state is allocated only once the peer has sent something, so idle connections cost little.
     tcp.readable().await?;
-    let mut stream = Box::pin(shake_hands(&endpoint, tcp)).await?;
+    let (mut stream, may_share) = Box::pin(shake_hands(&endpoint, tcp)).await?;
     let (socket, session) = stream.get_mut();
     socket.trust();
     session.set_buffer_limit(Some(WRITE_BYTES_MAX));
     stream.write_u8(WELCOME).await?;
     stream.flush().await?;
-    Ok(Box::new(TlsStream::Server(stream)))
+    endpoint.finish(TlsStream::Server(stream), may_share).await
 }
 
-async fn shake_hands(endpoint: &Endpoint, tcp: TcpStream) -> io::Result<tokio_rustls::server::TlsStream<Socket>> {
+/// Also gives whether the client would like to share memory.
+async fn shake_hands(endpoint: &Endpoint, tcp: TcpStream) -> io::Result<(tokio_rustls::server::TlsStream<Socket>, bool)> {
     let begun = LazyConfigAcceptor::new(Acceptor::default(), endpoint.socket(tcp)?).await?;
     let tag = endpoint.tags.number_in(&begun.client_hello());
+    let may_share = begun.client_hello().alpn().is_some_and(|mut tags| tags.any(|tag| tag == SHARING));
     let stream = begun.into_stream(endpoint.server.clone()).await?;
     tag.into_iter().for_each(|it| endpoint.tags.forget(it));
-    Ok(stream)
+    Ok((stream, may_share))
 }
 
 /// The TLS handshakes that have begun and not yet ended, in their order of arrival.

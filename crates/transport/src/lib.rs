@@ -2,7 +2,8 @@
 //!
 //! Whoever holds the job's [`Secret`] can make a [`Endpoint`], which dials and accepts TLS 1.3 [`Stream`]s. Both ends
 //! prove that they hold the secret; neither clocks nor host names play a part. A stream says nothing about *which*
-//! holder is at the other end. [`write_frame`] and [`read_frame`] carry messages over it.
+//! holder is at the other end. [`write_frame`] and [`read_frame`] carry messages over it. Two processes of one host
+//! may then [pass the bytes through memory](Endpoint::sharing_memory).
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -10,7 +11,9 @@ mod endpoint;
 mod frame;
 mod kernel_view;
 mod secret;
+mod segment;
 mod send_buffer;
+mod shared;
 mod socket;
 mod tags;
 mod tls;

@@ -67,6 +67,10 @@ impl Socket {
         self.allowance = None;
     }
 
+    pub(crate) fn count_sent(&self, bytes: usize) {
+        self.sent.fetch_add(bytes as u64, Relaxed);
+    }
+
     fn poll_refill(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         self.ahead.clear();
         self.consumed = 0;
@@ -162,7 +166,7 @@ impl AsyncWrite for Socket {
     ) -> Poll<io::Result<usize>> {
         self.send_buffer.apply(&self.tcp);
         let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(context, parts))?;
-        self.sent.fetch_add(written as u64, Relaxed);
+        self.count_sent(written);
         Poll::Ready(Ok(written))
     }
 
