@@ -101,7 +101,8 @@ impl Sketch {
             (0..4).for_each(|skipped| may_have.insert(Relatives::bit_of(arm >> (2 * skipped) & PROBE_MASK)));
             may_have.insert(Relatives::bit_of(arm));
         }
-        Relatives { by_arm, may_have }
+        let start = |high_bits: u32| by_arm.partition_point(|it| it.0 >> LOW_ARM_BITS < high_bits) as u32;
+        Relatives { starts: (0..1 << (2 * ARM as u32 - LOW_ARM_BITS)).map(start).collect(), by_arm, may_have }
     }
 }
 
@@ -111,11 +112,15 @@ const ARM: usize = COMPLETENESS_K / 2;
 const PROBE_MASK: u64 = (1 << 24) - 1;
 /// A filter of two to the power of this many bits lets 4% of all words through.
 const FILTER_BITS: u32 = 23;
+/// Without so many bits, an arm has about as many values as a sketch has arms.
+const LOW_ARM_BITS: u32 = 2 * ARM as u32 - (2 * MOST_KMERS).ilog2();
 
 /// Finds the k-mers of a sketch that differ in one base from a k-mer of a contig. Two such k-mers have one arm in common.
 pub(crate) struct Relatives {
     /// Each arm of each k-mer, its other sixteen bases as they are read on the other strand, and its position in the sketch.
     by_arm: Vec<(u32, u32, usize)>,
+    /// Where the arms begin that have each value of the high bits.
+    starts: Vec<u32>,
     /// Has the bit of each of those arms and of each of their probes, on both strands.
     may_have: FixedBitSet,
 }
@@ -142,9 +147,9 @@ impl Relatives {
 
     /// The positions of the k-mers that have an arm, and differ in one base from the rest.
     fn find(&self, arm: u32, rest: u32) -> impl Iterator<Item = usize> {
-        let from = self.by_arm.partition_point(|it| it.0 < arm);
+        let from = self.starts[(arm >> LOW_ARM_BITS) as usize] as usize;
         let differs_once = |bits: u32| ((bits | bits >> 1) & 0x5555_5555).count_ones() == 1;
-        let same_arm = self.by_arm[from..].iter().take_while(move |it| it.0 == arm);
+        let same_arm = self.by_arm[from..].iter().skip_while(move |it| it.0 < arm).take_while(move |it| it.0 == arm);
         same_arm.filter(move |it| differs_once(it.1 ^ rest)).map(|it| it.2)
     }
 

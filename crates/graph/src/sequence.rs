@@ -75,6 +75,15 @@ impl<'a> Sequence<'a> {
         self.words().flat_map(|word| (0..32).map(move |at| (word >> (2 * at)) as u8 & 3)).take(self.len)
     }
 
+    /// Appends some of the bases to a list, at a byte each.
+    pub fn list_bases(self, range: Range<usize>, out: &mut Vec<u8>) {
+        let end = out.len() + range.len();
+        for word in range.step_by(32).map(|at| self.window(at as isize)) {
+            out.extend((0..32).map(|at| (word >> (2 * at)) as u8 & 3));
+        }
+        out.truncate(end);
+    }
+
     /// Copies some of the bases.
     #[inline]
     pub fn part(self, range: Range<usize>) -> SequenceBuf {
@@ -110,7 +119,9 @@ impl<'a> Sequence<'a> {
     /// The number of bases that are G or C.
     #[inline]
     pub fn gc_bases(self) -> u64 {
-        gc_bases_in(Self { reversed: false, ..self }.words())
+        let Some((&last, whole)) = self.words.split_last() else { return 0 };
+        let last = u64::from_le_bytes(last) & first_bases(self.len - 32 * whole.len());
+        gc_bases_in(whole.iter().copied().map(u64::from_le_bytes)) + gc_bases_in([last])
     }
 
     /// The number of positions at which two sequences differ, as far as both go.

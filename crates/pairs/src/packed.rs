@@ -123,7 +123,7 @@ pub(crate) fn all_to_all_packed<I: Send>(
     let buckets = Arc::new(RecordBuckets::new(buckets, team.pool()));
     let unpacker = Arc::new(Unpacker { staging: Staging::new(buckets.clone()), unpack });
     send_packed(team, items, 1, produce, unpacker.clone())?;
-    unpacker.staging.finish()?;
+    unpacker.staging.finish_on(team)?;
     Ok(buckets)
 }
 

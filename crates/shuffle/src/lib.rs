@@ -275,7 +275,7 @@ pub fn together<const SHUFFLES: usize, const NUMBERS: usize>(
     let ((), sums) = team.exchange_summing(volume, stagings.clone(), |post| {
         fill(team, layouts, &|rank, tag, message| post.send(rank, tag, message), produce).map(|sums| post.add(sums))
     })?;
-    stagings.finish(inboxes, sums)
+    stagings.finish(team, inboxes, sums)
 }
 
 /// Lends `produce` a channel for each layout, whose position is the tag of its messages. Gives the bytes that each has sent, and
@@ -311,10 +311,11 @@ impl Stagings {
     /// Completes the inboxes, and takes the team's sums of what [`fill`] has given apart.
     fn finish<const SHUFFLES: usize, const NUMBERS: usize>(
         &self,
+        team: &Team,
         mut inboxes: [Inbox; SHUFFLES],
         Sums(sums): Sums,
     ) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
-        self.0.iter().try_for_each(Staging::finish)?;
+        self.0.iter().try_for_each(|staging| staging.finish_on(team))?;
         inboxes.iter_mut().zip(sums).for_each(|(inbox, bytes)| inbox.team_bytes = bytes);
         Ok((inboxes, std::array::from_fn(|at| sums[SHUFFLES + at])))
     }

@@ -45,7 +45,7 @@ pub fn through_one<T: Serialize + DeserializeOwned, const SHUFFLES: usize, const
     let inboxes = Inbox::of_each(team, layouts);
     let stagings = Stagings::of(&inboxes);
     messages.iter().try_for_each(|(tag, message)| stagings.accept(team.rank(), *tag, message))?;
-    stagings.finish(inboxes, Sums(sums))
+    stagings.finish(team, inboxes, Sums(sums))
 }
 
 /// The buckets in which a crew works.
@@ -132,7 +132,7 @@ pub fn through_crew<const SHUFFLES: usize, const NUMBERS: usize>(
             bundles.iter().enumerate().filter(|it| !it.1.is_empty()).try_for_each(|(to, bundle)| send(to, bundle))
         },
     )?;
-    stagings.finish(inboxes, sums)
+    stagings.finish(team, inboxes, sums)
 }
 
 /// Lends `produce` channels that lead into an exchange, and adds their bytes and its numbers to the sums of that.

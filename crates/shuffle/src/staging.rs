@@ -7,12 +7,18 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use thresh_exchange::{Result, Team};
 
 use crate::record::Word;
 use crate::storage::RecordBuckets;
 
 /// The words that one thread may hold back for all buckets together, which stay in its cache.
 const STAGE_WORDS: usize = 48 << 10;
+/// With very many buckets it may hold up to so many, to have [`WORTHWHILE_WORDS`] for each. Less would spare few locks.
+const MOST_STAGE_WORDS: usize = 192 << 10;
+const WORTHWHILE_WORDS: usize = 48;
+/// Emptying so many slots takes longer than waking other threads.
+const MOST_SLOTS_FOR_ONE_THREAD: usize = 2 << 10;
 /// Those that it may hold back for one bucket.
 const SLOT_WORDS: usize = 256;
 /// The most words of a [short](Stage::append_short) record. Each slot is kept with room for so many.
@@ -45,7 +51,8 @@ impl Staging {
         let idle = self.idle.lock().pop();
         let mut stage = idle.unwrap_or_else(|| {
             let (buckets, count) = (self.buckets.clone(), self.buckets.count());
-            let slot_words = (STAGE_WORDS / count.max(1)).clamp(SHORT_WORDS, SLOT_WORDS);
+            let words = (WORTHWHILE_WORDS * count).clamp(STAGE_WORDS, MOST_STAGE_WORDS);
+            let slot_words = (words / count.max(1)).clamp(SHORT_WORDS, SLOT_WORDS);
             Stage { buckets, slot_words, words: vec![Word::default(); slot_words * count], filled: vec![0; count] }
         });
         fill(&mut stage).map(|()| self.idle.lock().push(stage))
@@ -53,11 +60,18 @@ impl Staging {
 
     /// Appends all that is held back to the buckets, and seals them. No stage may be in use.
     pub fn finish(&self) -> io::Result<()> {
-        for mut stage in std::mem::take(&mut *self.idle.lock()) {
-            (0..self.buckets.count()).try_for_each(|bucket| stage.flush(bucket))?;
-        }
+        std::mem::take(&mut *self.idle.lock()).into_iter().try_for_each(Stage::flush_all)?;
         self.buckets.seal();
         Ok(())
+    }
+
+    /// The same on the threads of a node, if it has so many stages and buckets that this is faster.
+    pub fn finish_on(&self, team: &Team) -> Result<()> {
+        if self.idle.lock().len() * self.buckets.count() > MOST_SLOTS_FOR_ONE_THREAD {
+            let stages = std::mem::take(&mut *self.idle.lock());
+            team.map(stages, |stage| Ok(stage.flush_all()?))?;
+        }
+        Ok(self.finish()?)
     }
 }
 
@@ -91,6 +105,10 @@ impl Stage {
         fill(self.words[start..].first_chunk_mut().expect("a slot always has room for a short record"));
         self.filled[bucket] += len as u16;
         if usize::from(self.filled[bucket]) + SHORT_WORDS > self.slot_words { self.flush(bucket) } else { Ok(()) }
+    }
+
+    fn flush_all(mut self) -> io::Result<()> {
+        (0..self.buckets.count()).try_for_each(|bucket| self.flush(bucket))
     }
 
     #[inline(never)]

@@ -143,9 +143,11 @@ impl<'a> Layout<'a> {
                     (own.judge(connected, routes.as_deref()), extended(extensions.get(from)));
                 let Some((at, by)) = verdict.next().map(|at| (at, connections[at])) else { continue };
                 let bases = unitigs.get(id).towards(from);
-                let tail = (bases.len() + 1 - setting.rules.k..bases.len()).map(|at| bases.base(at));
                 if !setting.rules.offers_join(connected, &by, extension.bases.len(), extension.stop, |len| {
-                    tail.chain(extension.bases.bases().take(len)).collect()
+                    let mut listed = Vec::with_capacity(setting.rules.k + len + 32);
+                    bases.list_bases(bases.len() + 1 - setting.rules.k..bases.len(), &mut listed);
+                    extension.bases.list_bases(0..len.min(extension.bases.len()), &mut listed);
+                    listed
                 }) {
                     continue;
                 }

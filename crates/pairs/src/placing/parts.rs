@@ -118,7 +118,7 @@ impl Parts {
                 )
             })?)
         })?;
-        Ok(staging.finish()?)
+        staging.finish_on(team)
     }
 
     #[inline(always)]
