@@ -179,7 +179,12 @@ impl Workload {
 
     /// The most text in a slice of a gzip file. A thread holds it twice, beside the slice's compressed bytes and its reads.
     pub fn most_slice_bytes(&self, memory: u64) -> u64 {
-        (self.ingest_bytes(memory) / self.threads as u64 + OWN_SLICE_BYTES) * 2 / 5
+        self.slicing_bytes(memory) / self.threads as u64 * 2 / 5
+    }
+
+    /// What all threads of a node have for their slices of files.
+    pub fn slicing_bytes(&self, memory: u64) -> u64 {
+        self.ingest_bytes(memory) + self.threads as u64 * OWN_SLICE_BYTES
     }
 
     /// The part of a node's `memory` that is free for reading files, which comes before the table needs any.

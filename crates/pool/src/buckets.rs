@@ -138,6 +138,11 @@ impl Buckets {
         self.buckets[bucket].content.lock().chunks.iter().map(|chunk| chunk.len).sum()
     }
 
+    /// Whether another thread is using a bucket, which takes long if it has to spill.
+    pub fn is_busy(&self, bucket: usize) -> bool {
+        self.buckets[bucket].content.is_locked()
+    }
+
     /// Appends whole records to a bucket.
     pub fn append(&self, bucket: usize, records: &[u8]) -> io::Result<()> {
         if records.is_empty() {

@@ -15,6 +15,8 @@ use crate::ranges::FreeRanges;
 
 /// Addresses are made writable in multiples of this size, and so of the usual huge page.
 const GROWTH_BYTES: usize = 32 << 20;
+/// The most ranges in a [`Surplus`].
+const SURPLUS_RANGES: usize = 32;
 
 /// A region of addresses, and the state of its pages. Its lists take only small blocks from the global allocator.
 pub struct PageHeap {
@@ -87,17 +89,26 @@ impl PageHeap {
         }
     }
 
-    /// Gives so many bytes of dirty pages back to the system, or all that there are. The smallest ranges go first, since
-    /// they are the least likely to be used again.
-    pub fn release(&mut self, bytes: usize) {
-        let mut left = self.whole_pages(bytes);
-        while let Some((start, len)) = self.dirty.take_smallest(left) {
-            if !discard(start, len) {
-                return self.dirty.free(start, len);
-            }
-            self.clean.free(start, len);
-            (self.touched_bytes, left) = (self.touched_bytes - len as usize, left - len);
+    /// Takes up to so many bytes of dirty pages out, for the system to get them back. The smallest ranges go first, since they are
+    /// the least likely to be used again.
+    pub fn take_surplus(&mut self, bytes: usize) -> Surplus {
+        let (mut surplus, mut left) = (Surplus::default(), self.whole_pages(bytes));
+        while surplus.count < SURPLUS_RANGES
+            && let Some((start, len)) = self.dirty.take_smallest(left)
+        {
+            (surplus.ranges[surplus.count], left) = ((start, len), left - len);
+            surplus.count += 1;
         }
+        surplus
+    }
+
+    /// Lists those pages as free again. Gives the bytes that the system has got.
+    pub fn put_back(&mut self, Surplus { ranges, count, released }: Surplus) -> usize {
+        ranges[..released].iter().for_each(|&(start, len)| self.clean.free(start, len));
+        ranges[released..count].iter().for_each(|&(start, len)| self.dirty.free(start, len));
+        let bytes = ranges[..released].iter().map(|&(_, len)| len as usize).sum();
+        self.touched_bytes -= bytes;
+        bytes
     }
 
     /// Gives back the clean pages that the system has made resident in order to fill up a huge page.
@@ -125,6 +136,24 @@ impl PageHeap {
     }
 }
 
+/// Free pages that are in none of their heap's lists, so that other threads can use the heap while these are given back.
+#[derive(Default)]
+#[must_use = "the pages are lost unless they are put back"]
+pub struct Surplus {
+    ranges: [(u64, u64); SURPLUS_RANGES],
+    count: usize,
+    /// The first so many have been given back.
+    released: usize,
+}
+
+impl Surplus {
+    /// Gives the pages to the system, which interrupts all other threads for each range.
+    pub fn release(mut self) -> Self {
+        self.released = self.ranges[..self.count].iter().take_while(|&&(start, len)| discard(start, len)).count();
+        self
+    }
+}
+
 fn pointer(address: u64) -> Option<NonNull<u8>> {
     NonNull::new(ptr::with_exposed_provenance_mut(address as usize))
 }
@@ -139,6 +168,11 @@ fn discard(start: u64, len: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn release(heap: &mut PageHeap, bytes: usize) -> usize {
+        let surplus = heap.take_surplus(bytes).release();
+        heap.put_back(surplus)
+    }
 
     #[test]
     fn blocks_keep_their_content_clean_ones_are_zero_and_freed_pages_are_used_again() {
@@ -164,14 +198,14 @@ mod tests {
                 blocks.extend((kept > 0).then_some((&mut block[..kept], mark)));
             }
             if step % 500 == 0 {
-                heap.release(rng.usize(..1 << 20));
+                release(&mut heap, rng.usize(..1 << 20));
                 heap.release_clean();
             }
             assert!(heap.touched_bytes() < 100 * 75_000);
         }
         assert!(clean_blocks < 500, "{clean_blocks}");
         assert_eq!(heap.take_clean(GROWTH_BYTES), None);
-        heap.release(GROWTH_BYTES);
+        while release(&mut heap, GROWTH_BYTES) > 0 {}
         assert_eq!(
             heap.touched_bytes() as u64,
             blocks.iter().map(|block| heap.whole_pages(block.0.len())).sum::<u64>()

@@ -16,6 +16,17 @@ use crate::file::{Extent, SpillFiles};
 use crate::ledger::{Ledger, Origin};
 
 static IS_PROCESS_FULL: AtomicBool = AtomicBool::new(false);
+static WAS_HEAP_EXHAUSTED: AtomicBool = AtomicBool::new(false);
+
+/// Says that this process has had to give back more memory than its heap had free.
+pub fn note_heap_exhausted() {
+    WAS_HEAP_EXHAUSTED.store(true, Relaxed);
+}
+
+/// Whether that has happened since the last call. Threads that are idle should then end, since each keeps some free memory.
+pub fn take_heap_exhausted() -> bool {
+    WAS_HEAP_EXHAUSTED.swap(false, Relaxed)
+}
 
 /// Says whether this process is near its limit although it has given back all the memory that is free. The allocator then
 /// wastes more than was allowed for, so a pool makes do with three quarters of its size.

@@ -175,20 +175,24 @@ fn counting_sort(unsorted: &[Address], sorted: &mut Vec<Address>, keys: usize, k
     }
 }
 
-/// Appends each run of a message to its bucket.
+/// Appends each run of a message to its bucket. All threads go through the buckets in one order, so they pass a busy one by, or they
+/// would queue behind whichever has to spill.
 impl Sink for Staging {
     fn accept(&self, _: usize, _: u64, mut message: &[u8]) -> io::Result<()> {
         self.with_stage(|stage| {
-            let mut bucket = 0;
+            let (mut bucket, mut put_off) = (0, Vec::new());
             while !message.is_empty() {
                 let ((skipped, words), rest): ((u32, u32), _) =
                     postcard::take_from_bytes(message).expect("a message holds whole runs");
                 let run;
                 (run, message) = rest.split_at(words as usize * size_of::<Word>());
                 bucket += skipped as usize;
-                stage.append(bucket, run.as_chunks().0)?;
+                match stage.would_wait(bucket, words as usize) {
+                    true => put_off.push((bucket, run)),
+                    false => stage.append(bucket, run.as_chunks().0)?,
+                }
             }
-            Ok(())
+            put_off.into_iter().try_for_each(|(bucket, run)| stage.append(bucket, run.as_chunks().0))
         })
     }
 }

@@ -76,6 +76,12 @@ impl Staging {
 }
 
 impl Stage {
+    /// Whether so many words would have to wait for another thread to get into a bucket.
+    #[inline]
+    pub(crate) fn would_wait(&self, bucket: usize, words: usize) -> bool {
+        usize::from(self.filled[bucket]) + 2 * words + SHORT_WORDS > self.slot_words && self.buckets.is_busy(bucket)
+    }
+
     /// Appends whole records to a bucket, now or later.
     #[inline]
     pub fn append(&mut self, bucket: usize, records: &[Word]) -> io::Result<()> {

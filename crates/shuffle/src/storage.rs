@@ -59,6 +59,11 @@ impl RecordBuckets {
         self.0.append(index, records.as_flattened())
     }
 
+    /// Whether an append to a bucket would have to wait just now.
+    pub(crate) fn is_busy(&self, index: usize) -> bool {
+        self.0.is_busy(index)
+    }
+
     /// The number of words in one bucket.
     pub fn words_in(&self, index: usize) -> usize {
         self.0.bytes(index) / size_of::<Word>()

@@ -278,14 +278,17 @@ impl RecordSlice<'_> {
     #[inline(always)]
     pub fn entries(self) -> impl Iterator<Item = (usize, Entry)> {
         let mut next = 0;
-        std::iter::from_fn(#[inline(always)] move || {
-            if next >= self.len() {
-                return None;
-            }
-            let entry = self.entry(next);
-            prefetch(self.padded.as_ptr().wrapping_add(next + READ_AHEAD));
-            Some((std::mem::replace(&mut next, entry.end), entry))
-        })
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                if next >= self.len() {
+                    return None;
+                }
+                let entry = self.entry(next);
+                prefetch(self.padded.as_ptr().wrapping_add(next + READ_AHEAD));
+                Some((std::mem::replace(&mut next, entry.end), entry))
+            },
+        )
     }
 
     /// The trimmed record of an entry.

@@ -14,10 +14,6 @@ use thresh_cluster::{Config, Observer, SourceKind};
 use crate::look::Look;
 use crate::{allocator, machine};
 
-/// `mi_option_purge_delay`, which the bindings do not name.
-const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// How long a node that is short keeps the pages of small blocks that it has freed. The default is a second.
-const SHORT_PURGE_DELAY_MILLISECONDS: std::ffi::c_long = 10;
 /// Freed memory is returned when less than one byte in this many of a node's memory is left. The margin is for pages that
 /// have been allocated and are touched only later.
 const MEMORY_PER_MARGIN_BYTE: u64 = 8;
@@ -32,7 +28,7 @@ const TABLE_BYTES_PER_BATCH_BYTE: usize = 2;
 const MEMORY_PER_WARMED_BYTE: u64 = 2;
 /// A node with less than this many times its least possible memory is *short*. It cannot afford huge pages that are only
 /// partly in use.
-const HUGE_PAGE_SLACK: u64 = 3;
+const HUGE_PAGE_SLACK: u64 = 2;
 /// The nodes of one command send through memory if they are no more than so many, and if a byte in so many of a node's memory
 /// makes a ring of a useful size. A node has about thirty rings in use, its peers' included.
 const MOST_SHARING_NODES: usize = 8;
@@ -62,7 +58,6 @@ impl AllocatorTuning {
         allocator::open_heap(memory, memory - margin, config.threads);
         if is_short(config) {
             allocator::disable_huge_pages();
-            set_purge_delay(SHORT_PURGE_DELAY_MILLISECONDS);
         } else {
             resume_huge_pages();
             std::thread::spawn(move || warm(sizes, (memory / MEMORY_PER_WARMED_BYTE) as usize));
@@ -86,11 +81,6 @@ fn warm(batch_sizes: mpsc::Receiver<usize>, most_bytes: usize) {
         due = most_bytes.min(due + TABLE_BYTES_PER_BATCH_BYTE * bytes);
         while allocator::warm_heap(due) {}
     }
-}
-
-fn set_purge_delay(milliseconds: std::ffi::c_long) {
-    // SAFETY: the option is one word that other threads only read, and any of its values is valid for them.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, milliseconds) };
 }
 
 /// The size of the rings through which a node sends to the others that its command has started, if it has room for those.

@@ -164,7 +164,10 @@ async fn admit(endpoint: Endpoint, tcp: TcpStream) -> io::Result<Stream> {
 }
 
 /// Also gives whether the client would like to share memory.
-async fn shake_hands(endpoint: &Endpoint, tcp: TcpStream) -> io::Result<(tokio_rustls::server::TlsStream<Socket>, bool)> {
+async fn shake_hands(
+    endpoint: &Endpoint,
+    tcp: TcpStream,
+) -> io::Result<(tokio_rustls::server::TlsStream<Socket>, bool)> {
     let begun = LazyConfigAcceptor::new(Acceptor::default(), endpoint.socket(tcp)?).await?;
     let tag = endpoint.tags.number_in(&begun.client_hello());
     let may_share = begun.client_hello().alpn().is_some_and(|mut tags| tags.any(|tag| tag == SHARING));

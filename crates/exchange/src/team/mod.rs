@@ -317,7 +317,7 @@ impl Team {
             worker(&take_tasks);
             self.note_presence();
         };
-        if self.pool.is_short() {
+        if thresh_pool::take_heap_exhausted() {
             self.scheduler.end_kept_threads();
             self.scheduler.run_together(self.threads.min(count), &work);
         } else {

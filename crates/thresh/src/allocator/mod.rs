@@ -235,26 +235,38 @@ impl NodeHeap {
                 disable_huge_pages();
                 self.with(|heap| heap.release_clean());
             });
-            self.with(|heap| !self.release(heap, bytes))
+            !self.release(bytes)
         };
         thresh_pool::note_process_full(stays_full);
     }
 
     /// Gives free pages back until there is room for so many bytes, and says whether there is.
-    fn release(&self, heap: &mut PageHeap, bytes: usize) -> bool {
-        heap.release(self.excess(bytes + STEP_BYTES));
-        if self.excess(bytes) == 0 {
+    fn release(&self, bytes: usize) -> bool {
+        if self.release_dirty(bytes) {
             return true;
         }
-        for recent in &self.recent {
+        self.with(|heap| {
             // SAFETY: a recent block is free.
-            lock(recent).drain().for_each(|block| unsafe { give_back(heap, block) });
-        }
-        heap.release(self.excess(bytes + STEP_BYTES));
-        if self.excess(bytes) > 0 {
+            self.recent.iter().for_each(|it| lock(it).drain().for_each(|block| unsafe { give_back(heap, block) }));
+        });
+        self.release_dirty(bytes) || {
+            thresh_pool::note_heap_exhausted();
             return_small_blocks();
+            self.excess(bytes) == 0
         }
-        self.excess(bytes) == 0
+    }
+
+    /// The same with only the pages that the heap lists. It is not locked while the system takes them.
+    fn release_dirty(&self, bytes: usize) -> bool {
+        let mut left = self.excess(bytes + STEP_BYTES);
+        while left > 0 {
+            let surplus = self.with(|heap| heap.take_surplus(left)).release();
+            match self.with(|heap| heap.put_back(surplus)) {
+                0 => return self.excess(bytes) == 0,
+                released => left = left.saturating_sub(released),
+            }
+        }
+        true
     }
 
     /// By how much the process would exceed its ceiling with so many more bytes.

@@ -76,7 +76,7 @@ impl FileReader<'_> {
         let own_shares = team.map(sliced.iter().collect(), own_share)?;
         self.reporter.expect(own_shares.iter().sum());
 
-        let (memory, node) = (config.workload(0).ingest_bytes(config.memory), SliceNode { reader: self, sliced });
+        let (memory, node) = (config.workload(0).slicing_bytes(config.memory), SliceNode { reader: self, sliced });
         let mut unsliceable = BTreeSet::new();
         for ((&index, own_share), outcome) in
             sliced.iter().zip(own_shares).zip(thresh_slices::read(team, &tasks, memory, access_points, &node)?)
