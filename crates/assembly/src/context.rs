@@ -124,6 +124,8 @@ impl Context<'_> {
             false => self.team.share(TaskKind::OfBatch, own, inputs),
         };
         let states = tasks.for_each(new_state, |state, task| {
+            let unforeseen = Some(self.reads.store.unforeseen_bytes(task.number)).filter(|&bytes| bytes > 0);
+            let _room = unforeseen.map(|bytes| self.team.pool().reserve(bytes)).transpose()?;
             let (is_own, batch) = (task.input.is_none(), self.reads.store.get(task.number)?);
             visit(state, task, &batch)?;
             if is_own {

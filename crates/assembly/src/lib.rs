@@ -222,11 +222,7 @@ fn run_rounds<'a>(context: &'a Context, tables: &'a Tables, rounds: &[RoundSpec]
     let mut carried = Stage::first(context, Carried::default());
     if let RoundSpec { k, piling: Some(piling), .. } = rounds[0] {
         carried = carried
-            .then("piles", (piling, k), move |_| {
-                tables
-                    .regrouped
-                    .with(context, |context| piles::gather(context, &mut tables.marks.borrow_mut(), piling, k))
-            })
+            .then("piles", (piling, k), move |_| piles::gather(context, tables, piling, k))
             .checkpoint(|piles, slot| carry::save_piles(context.team, piles, slot), carry::load);
     }
     for (&spec, &next) in rounds.iter().zip(&rounds[1..]) {

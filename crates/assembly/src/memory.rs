@@ -159,12 +159,16 @@ impl Workload {
         self.batch_bytes.max(Self::USUAL_BATCH_BYTES) + room / self.threads as u64 / BYTES_PER_BATCH_BYTE
     }
 
-    /// The least memory for which that is so many bases.
+    /// What a batch of so many bases takes beyond what is foreseen for a thread.
+    pub(crate) fn beyond_thread(&self, bases: u64) -> u64 {
+        bases.saturating_sub(self.batch_bytes.max(Self::USUAL_BATCH_BYTES)) * BYTES_PER_BATCH_BYTE
+    }
+
+    /// The least memory for which a batch may have so many bases.
     pub fn minimum_for_batch(&self, bases: u64) -> u64 {
         /// The divisions between the memory and the pool round down.
         const ROUNDING_BYTES: u64 = 64;
-        let beyond = bases.saturating_sub(self.batch_bytes.max(Self::USUAL_BATCH_BYTES));
-        let bytes = beyond * BYTES_PER_BATCH_BYTE * self.threads as u64;
+        let bytes = self.beyond_thread(bases) * self.threads as u64;
         self.minimum_to_set_aside(bytes.saturating_sub(TOLERANCE_BYTES) + ROUNDING_BYTES)
     }
 

@@ -99,8 +99,7 @@ fn run_with<const W: usize>(
         }
     }
     let is_served = carried.contigs.is_none() && tables.served_round() == Some(spec);
-    let input =
-        Input { context, regrouped: &tables.regrouped, carried: carried.contigs.as_ref(), least_kmers: 0, is_served };
+    let input = Input { carried: carried.contigs.as_ref(), is_served, ..Input::new(context, &tables.regrouped) };
     let mut table = tables.for_input(&input);
     let of_bridges = Slot { key: digest(&(slot.key, "bridges")), ..slot };
     let mut bridges = of_bridges.find()?;
@@ -117,6 +116,9 @@ fn run_with<const W: usize>(
     context.enter(k, Phase::JOIN);
     let (mut unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
     table.demote();
+    if used != Use::NextRound {
+        tables.regrouped.clear();
+    }
     if let Some(Checkpoint { share, read, .. }) = bridges {
         unitigs.add_parts(team, share.len(), |index| read(share[index]))?;
     }

@@ -1,12 +1,14 @@
-//! Begins the first scatter while a few members are still reading their files.
+//! Begins the first scatter, or the regrouping of the reads, while a few members are still reading their files.
 //!
 //! The others then have nothing to do, and yet k is not known, since it depends on all reads. So they guess it from those that they
 //! have read, make a plan, and scatter those batches until the last reader is done. That is one step, so either each of them has
 //! reached all bins exactly once, or the team is interrupted and the bins are dropped.
 //!
-//! Nothing is counted here. The first round [takes the bins over](HeadStart::resume) as inboxes that lack the other batches, but only
+//! Nothing is counted here. The first round [takes the bins over](Scatter::resume) as inboxes that lack the other batches, but only
 //! if it has the same k, and every batch that was sent is among the job's final ones. Otherwise it begins afresh. That round may be a later
 //! team's, which then lacks only the bins of the members that it has lost.
+//!
+//! A job that [regroups](crate::regroup) its reads begins with that instead, which needs no guess. Only the same team goes on with it.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_dna::with_width;
-use thresh_exchange::{Presence, Result, Sink, Team};
+use thresh_exchange::{Post, Presence, Result, Sink, Team};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::library::{GivenAs, ReadLengths};
 use thresh_rules::{Options, ReadFacts, Sampling, Series};
@@ -28,12 +30,14 @@ use super::parts::{part, parts_of};
 use super::placement::{self, Inventory, ShardSource};
 use super::sample::PlanSampler;
 use super::waves::WAVE_OF_SHARD;
+use crate::context::Context;
 use crate::reads::lengths_of;
+use crate::regroup::{Hop, Sender};
 use crate::sample_memo::SampleMemo;
 use crate::series::{Finder, count_windows};
 use crate::trim::TailCache;
 
-/// The tag with which a member says that it has finished reading. Any other is the index of some bins.
+/// The tag with which a member says that it has finished reading. No other message has it.
 const HAS_READ: u64 = u64::MAX;
 /// A member that is less present than this stops sending. It needs its processors to receive, and others can scatter its batches later.
 const LEAST_PRESENCE: Presence = Presence(33);
@@ -50,6 +54,10 @@ pub struct EarlyStart<'a> {
     pub tails: (&'a TailCache, u64),
     /// Gives one of the batches that this member has read, by its place among those.
     pub read_back: &'a (dyn Fn(usize) -> io::Result<(Batch, GivenAs)> + Sync),
+    /// The number of the members that are still reading, and whether this is one of them.
+    pub late: (usize, bool),
+    /// Waits until this member has read all of its batches, and gives their number.
+    pub finish_reading: &'a (dyn Fn() -> Result<usize> + Sync),
 }
 
 /// What the members that have finished reading have read together.
@@ -63,28 +71,44 @@ pub struct ReadSoFar {
     pub scale: f64,
 }
 
-/// The bins that an early scatter has partly filled on one node.
+/// What one node has done early.
 pub struct HeadStart {
+    pub(super) work: Work,
+    /// The batches that have been sent: at first the places of this member's among those that it has read, and then the numbers of all.
+    pub(super) sent: Vec<usize>,
+}
+
+pub(super) enum Work {
+    Scatter(Scatter),
+    Hop(Arc<Hop>),
+}
+
+/// The bins that an early scatter has partly filled on one node.
+pub(super) struct Scatter {
     plan: Arc<Plan>,
     /// Those of each wave, after their shards.
     bins: Vec<(Vec<u32>, Bins)>,
-    /// The batches that have been sent: at first the places of this member's among those that it has read, and then the numbers of all.
-    sent: Vec<usize>,
-    /// The frames and the bytes that this member's have taken.
+    /// The frames and the bytes that this node has sent.
     traffic: (u64, u64),
 }
 
-/// What one node receives in an early scatter.
-struct Arrivals {
-    bins: Vec<(Vec<u32>, Bins)>,
+impl Sink for Scatter {
+    fn accept(&self, _: usize, wave: u64, message: &[u8]) -> io::Result<()> {
+        self.bins[wave as usize].1.add(message)
+    }
+}
+
+/// What one node receives while the last members are reading.
+struct Arrivals<S> {
+    sink: Arc<S>,
     /// The late members that have yet to finish reading.
     still_reading: AtomicUsize,
 }
 
-impl Sink for Arrivals {
-    fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
+impl<S: Sink> Sink for Arrivals<S> {
+    fn accept(&self, from: usize, tag: u64, message: &[u8]) -> io::Result<()> {
         if tag != HAS_READ {
-            return self.bins[tag as usize].1.add(message);
+            return self.sink.accept(from, tag, message);
         }
         self.still_reading.fetch_sub(1, Relaxed);
         Ok(())
@@ -134,16 +158,16 @@ impl EarlyStart<'_> {
         sampler.finish(team.for_each(chosen.len(), || sampler.empty(), add)?, self.group_shards)
     }
 
-    /// Scatters this member's batches, as soon as it has read them all, until the `late` members have finished too.
-    /// `shares` are those of the shards, and `is_late` says whether this member is one of those. `finish_reading` waits for
-    /// its batches, and gives their number.
-    pub fn scatter(
-        &self,
-        plan: Plan,
-        shares: &[u64],
-        (late, is_late): (usize, bool),
-        finish_reading: impl FnOnce() -> Result<usize>,
-    ) -> Result<HeadStart> {
+    /// Regroups this member's batches, for as long as others are reading. `shares` are those of the new batches.
+    pub fn regroup(&self, so_far: ReadSoFar, shares: &[u64]) -> Result<HeadStart> {
+        let batches = ((so_far.batches as f64 * so_far.scale) as usize).max(1);
+        let hop = Arc::new(Hop::new(self.team, batches, &Vec::from_iter(0..batches), shares));
+        let send = |sender: &mut Sender, batch: &Batch, post: &Post| sender.send(self.team, &hop, batch, post);
+        Ok(HeadStart { sent: self.send_while_others_read(&hop, Sender::default, send)?, work: Work::Hop(hop) })
+    }
+
+    /// Scatters this member's batches, for as long as others are reading. `shares` are those of the shards.
+    pub fn scatter(&self, plan: Plan, shares: &[u64]) -> Result<HeadStart> {
         let (team, weights) = (self.team, Vec::from_iter((0..plan.shards() as u32).map(|it| plan.weight(it))));
         let placement = placement::place(&vec![Inventory::default(); team.size()], &weights, shares, &WAVE_OF_SHARD);
         let end_of = |&(owner, source): &(usize, ShardSource)| match source {
@@ -160,40 +184,55 @@ impl EarlyStart<'_> {
             let bins = Bins::new(&plan, &shards, team.pool());
             (shards, bins)
         });
-        let arrivals = Arc::new(Arrivals { bins: bins.collect(), still_reading: late.into() });
+        let scatter = Arc::new(Scatter { bins: bins.collect(), plan: Arc::new(plan), traffic: (0, 0) });
+        let (Scatter { plan, bins, .. }, before) = (&*scatter, team.gauges().sent());
+        let sent = with_width!(plan.k(), W => {
+            let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), Vec::new());
+            self.send_while_others_read(&scatter, tools, |(cutter, counter, spans, clipped), batch, post| {
+                let whole = batch.stretches(spans);
+                for quarters in parts_of(0, whole, plan.k()) {
+                    let part = part(whole, &quarters, plan.k(), clipped);
+                    cutter.cut(part, Origin::Reads, &routes, |destination, message| {
+                        let (owner, wave) = ends[destination as usize];
+                        post.send(owner, wave as u64, message)
+                    })?;
+                }
+                Ok(bins.iter().try_for_each(|(_, bins)| counter.condense(bins))?)
+            })?
+        });
+        let (scatter, after) = (Arc::into_inner(scatter).expect("the step is over"), team.gauges().sent());
+        Ok(HeadStart {
+            work: Work::Scatter(Scatter { traffic: (after.0 - before.0, after.1 - before.1), ..scatter }),
+            sent,
+        })
+    }
 
-        let (sent, before) = (Mutex::new(Vec::new()), team.gauges().sent());
+    /// Sends this member's batches, as soon as it has read them all, until the late members have finished too. That is one step.
+    fn send_while_others_read<T: Send>(
+        &self,
+        sink: &Arc<impl Sink + 'static>,
+        tools: impl Fn() -> T + Sync,
+        send: impl Fn(&mut T, &Batch, &Post) -> Result<()> + Sync,
+    ) -> Result<Vec<usize>> {
+        let (team, (late, is_late), sent) = (self.team, self.late, Mutex::new(Vec::new()));
+        let arrivals = Arc::new(Arrivals { sink: sink.clone(), still_reading: late.into() });
         team.exchange_into(arrivals.clone(), |post| {
-            let batches = finish_reading()?;
+            let batches = (self.finish_reading)()?;
             if is_late {
                 (0..team.size()).try_for_each(|rank| post.send(rank, HAS_READ, &[]))?;
                 post.flush();
             }
-            with_width!(plan.k(), W => {
-                let tools = || (Cutter::new(&plan), Counter::<W>::new(&plan), Vec::new(), Vec::new());
-                team.for_each(batches, tools, |(cutter, counter, spans, clipped), index| {
-                    if arrivals.still_reading.load(Relaxed) == 0 || team.presence() < LEAST_PRESENCE {
-                        return Ok(());
-                    }
-                    let batch = self.trimmed(index)?.0;
-                    let whole = batch.stretches(spans);
-                    for quarters in parts_of(0, whole, plan.k()) {
-                        let part = part(whole, &quarters, plan.k(), clipped);
-                        cutter.cut(part, Origin::Reads, &routes, |destination, message| {
-                            let (owner, wave) = ends[destination as usize];
-                            post.send(owner, wave as u64, message)
-                        })?;
-                    }
-                    sent.lock().push(index);
-                    team.note_presence();
-                    Ok(arrivals.bins.iter().try_for_each(|(_, bins)| counter.condense(bins))?)
-                })
-                .map(drop)
+            team.for_each(batches, tools, |tools, index| {
+                if arrivals.still_reading.load(Relaxed) == 0 || team.presence() < LEAST_PRESENCE {
+                    return Ok(());
+                }
+                send(tools, &self.trimmed(index)?.0, post)?;
+                sent.lock().push(index);
+                team.note_presence();
+                Ok(())
             })
         })?;
-        let Arrivals { bins, .. } = Arc::into_inner(arrivals).expect("the step is over");
-        let (sent, after) = (sent.into_inner(), team.gauges().sent());
-        Ok(HeadStart { plan: Arc::new(plan), bins, sent, traffic: (after.0 - before.0, after.1 - before.1) })
+        Ok(sent.into_inner())
     }
 
     fn trimmed(&self, index: usize) -> io::Result<(Batch, GivenAs)> {
@@ -214,19 +253,29 @@ impl HeadStart {
         let are_distinct = |all: &Vec<usize>| FixedBitSet::from_iter(all.iter().copied()).count_ones(..) == all.len();
         Ok(all.filter(are_distinct).map(|sent| Self { sent, ..self }))
     }
+}
 
+/// Gives the batches that were `sent` as a set, unless some of their reads are not counted after all.
+pub(crate) fn sent_batches(context: &Context, sent: Vec<usize>) -> Option<FixedBitSet> {
+    let (count, all) = (context.withheld.is_none().then_some(sent.len())?, context.reads.batches);
+    let by = if context.tuning.follows_another_team { " by an earlier team" } else { "" };
+    if context.team.rank() == 0 {
+        tracing::info!("{count} of {all} batches were sent during the reading{by}");
+    }
+    Some(FixedBitSet::from_iter(sent))
+}
+
+impl Scatter {
     /// Gives the plan and the inboxes with which a round at `k` goes on, if it can, and whether most batches are still to be sent.
-    pub(super) fn resume(self, input: &Input, k: usize) -> Result<Option<(Arc<Plan>, Inboxes, bool)>> {
+    pub fn resume(self, sent: Vec<usize>, input: &Input, k: usize) -> Result<Option<(Arc<Plan>, Inboxes, bool)>> {
         let (context, guess) = (input.context, self.plan.k());
         context.progress.note_scatter(self.bins.iter().map(|it| it.1.bytes()).sum(), self.traffic.0, self.traffic.1);
-        let log = |text: String| (context.team.rank() == 0).then(|| tracing::info!("{text}"));
-        if guess != k || context.withheld.is_some() {
-            log(format!("the k-mers that were sent during the reading, at k={guess}, are not those that are counted"));
+        let Some(had) = (guess == k).then(|| sent_batches(context, sent)).flatten() else {
+            if context.team.rank() == 0 {
+                tracing::info!("the k-mers that were sent during the reading, at k={guess}, are not those that are counted");
+            }
             return Ok(None);
-        }
-        let had = FixedBitSet::from_iter(self.sent);
-        let by = if context.tuning.follows_another_team { " by an earlier team" } else { "" };
-        log(format!("{} of {} batches were sent during the reading{by}", had.count_ones(..), context.reads.batches));
+        };
         let resume = |(shards, bins)| Ok((shards, Arc::new(Inbox::resumed(bins, input.batches(), &had)?)));
         let lacks_most = 2 * had.count_ones(..) < context.reads.batches;
         Ok(Some((self.plan, self.bins.into_iter().map(resume).collect::<Result<_>>()?, lacks_most)))

@@ -18,6 +18,8 @@ use crate::stage::digest;
 pub(crate) struct Input<'a> {
     pub context: &'a Context<'a>,
     pub regrouped: &'a Regrouped,
+    /// The number of the regrouped batches, once the team has agreed on it.
+    pub regrouped_batches: Option<usize>,
     /// `None` in the first round.
     pub carried: Option<&'a CarriedContigs>,
     /// The table is divided at least as finely as for so many occurrences of k-mers.
@@ -26,15 +28,20 @@ pub(crate) struct Input<'a> {
     pub is_served: bool,
 }
 
-impl Input<'_> {
+impl<'a> Input<'a> {
+    /// The reads alone.
+    pub fn new(context: &'a Context, regrouped: &'a Regrouped) -> Self {
+        Self { context, regrouped, regrouped_batches: None, carried: None, least_kmers: 0, is_served: false }
+    }
+
     /// Differs whenever the content or the number of any batch does.
     pub fn digest(&self) -> u64 {
-        digest(&(self.context.reads.digest, self.carried.map(|carried| carried.saved.version)))
+        digest(&(self.context.reads.digest, self.regrouped_batches, self.carried.map(|carried| carried.saved.version)))
     }
 
     /// The number of batches in the whole team.
     pub fn batches(&self) -> usize {
-        self.context.reads.batches + self.carried.map_or(0, |carried| carried.batches)
+        self.regrouped_batches.unwrap_or(self.context.reads.batches) + self.carried.map_or(0, |carried| carried.batches)
     }
 
     /// Like [`Context::scan_reads`], but visits the carried contigs too, and tells `visit` which kind a batch is.

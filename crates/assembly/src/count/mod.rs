@@ -30,6 +30,7 @@ mod table;
 mod tables;
 mod waves;
 
+pub(crate) use self::early::Sent;
 pub use self::early::{EarlyStart, HeadStart, ReadSoFar};
 pub(crate) use self::input::Input;
 pub use self::list::KmerList;

@@ -10,7 +10,7 @@ use thresh_graph::{Compactor, Fragments};
 use thresh_rules::{Options, RoundSpec, Rules};
 use thresh_table::{Plan, Shard, Tally};
 
-use super::early::HeadStart;
+use super::early::Scatter;
 use super::inbox::Inbox;
 use super::input::Input;
 use super::list::KmerList;
@@ -37,8 +37,8 @@ pub(crate) struct Table {
     /// Each inbox, with those of its shards that have not been counted yet.
     pub(super) inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
     pub(super) sealed: BTreeMap<u32, Sealed>,
-    /// What has been scattered during the reading, for the next round.
-    pub(super) head_start: Option<HeadStart>,
+    /// What has been scattered during the reading, for the next round, and the batches that it is of.
+    pub(super) head_start: Option<(Scatter, Vec<usize>)>,
 }
 
 /// The result of counting, which is the same on every node.
@@ -135,6 +135,8 @@ impl Table {
         sealer: &Sealer,
     ) -> Result<(Tally, Vec<usize>)> {
         let (context, team) = (input.context, input.context.team);
+        let regrouping = input.regrouped.agree(context)?;
+        let input = &Input { regrouped_batches: regrouping.batches, ..*input };
         // The table of the round before goes first, so that its memory is free when the scatter begins.
         let subject = (digest(&(input.digest(), sealer.min_count())), k);
         let head_start = self.head_start.take();
@@ -142,7 +144,7 @@ impl Table {
             *self = Self { subject, ..Self::default() };
         }
         context.enter(k, Phase::SCATTER);
-        let resumed = head_start.map_or(Ok(None), |it| it.resume(input, k))?;
+        let resumed = head_start.map_or(Ok(None), |(scatter, sent)| scatter.resume(sent, input, k))?;
         let lacks_most = resumed.map(|(plan, inboxes, lacks_most)| {
             *self = Self { subject, plan: Some(plan), inboxes, ..Self::default() };
             lacks_most
@@ -182,7 +184,7 @@ impl Table {
             scattered
         };
         if placement.iter().any(|(_, source)| matches!(source, ShardSource::Incomplete(_))) {
-            input.regrouped.with(context, scatter)?;
+            regrouping.with(context, scatter)?;
         }
 
         let timings = sealing.seal_the_rest()?;

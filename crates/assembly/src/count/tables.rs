@@ -9,7 +9,7 @@ use thresh_exchange::Result;
 use thresh_rules::RoundSpec;
 use thresh_table::{Plan, Shard};
 
-use super::early::HeadStart;
+use super::early::{HeadStart, Work};
 use super::input::Input;
 use super::list::KmerList;
 use super::table::Table;
@@ -69,12 +69,18 @@ impl Tables {
         self.served.take();
     }
 
-    /// Gives the next round what this team has scattered early of the reads with some digest. What an earlier team has scattered
+    /// Gives the next stages what this team has sent early of the reads with some digest. What an earlier team has scattered
     /// of the same reads serves too.
     pub fn set_head_start(&self, reads: u64, new: Option<HeadStart>) {
+        let (scattered, regrouped) = match new {
+            Some(HeadStart { work: Work::Scatter(scatter), sent }) => (Some((scatter, sent)), None),
+            Some(HeadStart { work: Work::Hop(hop), sent }) => (None, Some((hop, sent))),
+            None => (None, None),
+        };
+        self.regrouped.set_head_start(regrouped);
         let (head_start, are_same) =
             (&mut self.current.borrow_mut().head_start, self.early_reads.replace(reads) == reads);
-        *head_start = new.or(head_start.take().filter(|_| are_same));
+        *head_start = scattered.or(head_start.take().filter(|_| are_same));
     }
 
     /// The round whose table is served, if there is one.
@@ -90,19 +96,14 @@ impl Tables {
     /// Frees the table of the last round, once a checkpoint has made it unnecessary.
     pub(crate) fn free(&self) -> Result<()> {
         self.current.take();
-        self.regrouped.clear();
         Ok(())
-    }
-
-    fn reads_alone<'a>(&'a self, context: &'a Context) -> Input<'a> {
-        Input { context, regrouped: &self.regrouped, carried: None, least_kmers: 0, is_served: false }
     }
 
     /// Counts whatever the team lacks of the served table. The whole team must call this.
     pub(crate) fn serve(&self, context: &Context, spec: RoundSpec) -> Result<ServedShards> {
         self.served_round.set(Some(spec));
         let mut table = self.served.borrow_mut();
-        let counted = table.count(&Input { is_served: true, ..self.reads_alone(context) }, spec, None)?;
+        let counted = table.count(&Input { is_served: true, ..Input::new(context, &self.regrouped) }, spec, None)?;
         let plan = table.plan.clone().expect("counting is over");
         Ok(ServedShards {
             digest: digest(&(table.subject, &plan)),
@@ -114,7 +115,7 @@ impl Tables {
 
     /// See [`crate::count_for_saving`].
     pub(crate) fn count_for_saving(&self, context: &Context, k: usize) -> Result<(Spectrum, Vec<Arc<KmerList>>)> {
-        let (tally, lists) = self.current.borrow_mut().count_into_lists(&self.reads_alone(context), k)?;
+        let (tally, lists) = self.current.borrow_mut().count_into_lists(&Input::new(context, &self.regrouped), k)?;
         self.regrouped.clear();
         Ok((tally.spectrum, lists))
     }
@@ -122,7 +123,8 @@ impl Tables {
     /// Counts whatever the team lacks of a table in which about `kmers` k-mers will be looked up.
     pub(crate) fn count_for_comparison(&self, context: &Context, k: usize, kmers: u64) -> Result<CountedReads> {
         let mut table = self.current.borrow_mut();
-        let input = Input { least_kmers: kmers.saturating_mul(OCCURRENCES_PER_LOOKUP), ..self.reads_alone(context) };
+        let input =
+            Input { least_kmers: kmers.saturating_mul(OCCURRENCES_PER_LOOKUP), ..Input::new(context, &self.regrouped) };
         let (tally, owners) = table.count_without_graph(&input, k)?;
         self.regrouped.clear();
         let plan = table.plan.clone().expect("counting is over");

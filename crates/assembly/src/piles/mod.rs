@@ -27,6 +27,7 @@ use self::counter::{Answer, Counter, write_list};
 pub(crate) use self::kept::KeptMarks;
 use self::marks::{Marks, arms};
 use crate::context::Context;
+use crate::count::Tables;
 use crate::progress::Phase;
 use crate::reads::Reads;
 use crate::saved_tasks::SavedTasks;
@@ -52,8 +53,13 @@ pub(crate) struct Piles {
 }
 
 /// Gathers the piles for a round at `k`. The whole team must call this.
-pub(crate) fn gather(context: &Context, kept: &mut KeptMarks, piling: Piling, k: usize) -> Result<Piles> {
+pub(crate) fn gather(context: &Context, tables: &Tables, piling: Piling, k: usize) -> Result<Piles> {
     context.enter(0, PILE);
+    let gather = |context: &Context| gather_from(context, &mut tables.marks.borrow_mut(), piling, k);
+    tables.regrouped.agree(context)?.with(context, gather)
+}
+
+fn gather_from(context: &Context, kept: &mut KeptMarks, piling: Piling, k: usize) -> Result<Piles> {
     let (team, reads, nodes) = (context.team, &context.reads, context.team.size());
     let layout = |buckets: u64| BucketLayout::with_buckets(team, (buckets as usize).div_ceil(nodes));
     let of_batches = layout((BUCKETS_PER_BATCH * reads.batches as u64).min(MOST_BUCKETS * nodes as u64));

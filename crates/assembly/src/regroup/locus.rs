@@ -1,6 +1,6 @@
 //! Finds the *locus* of a read, which is a short word that most of the reads around it choose too, on either strand.
 //!
-//! Of all words in the read, it is the one whose middle has the least hash.
+//! Of all words in the read, it is the one whose middle has the least hash. A read that is shorter than a word is its own locus.
 
 use thresh_dna::{Instructions, mix, reverse_complement_word};
 use thresh_rules::piles::MIDDLE_LENGTH;
@@ -8,9 +8,9 @@ use thresh_rules::piles::MIDDLE_LENGTH;
 use crate::lanes::{LANES, Lanes, ROWS};
 
 /// The length of a locus. An error in it parts a read from its neighbours, but a shorter one would be shared by more copies of a repeat.
-pub(super) const WORD: usize = 31;
+const WORD: usize = 31;
 /// A longer read has only so many of its words searched, which are those around its own middle.
-pub(super) const PLACES: usize = 254;
+pub(super) const PLACES: usize = 255;
 
 /// A read among some packed bases, which are followed by padding.
 #[derive(Clone, Copy)]
@@ -39,13 +39,17 @@ impl Read<'_> {
     /// The start of the first word that is searched.
     #[inline(always)]
     fn first_place(self) -> usize {
-        (self.len + 1 - WORD).saturating_sub(PLACES) / 2
+        self.len.saturating_sub(WORD - 1 + PLACES) / 2
     }
 
-    /// Which of the words that are searched is its locus. It must have at least one.
+    /// Which of the words that are searched is its locus.
     #[inline(always)]
     pub fn find_place(self, instructions: Instructions) -> u8 {
-        if instructions.has_avx2() { self.search::<true>() } else { self.search::<false>() }
+        match instructions.has_avx2() {
+            _ if self.len < WORD => 0,
+            true => self.search::<true>(),
+            false => self.search::<false>(),
+        }
     }
 
     #[inline(always)]
@@ -73,7 +77,7 @@ impl Read<'_> {
     /// A hash of the word in that place, which is the same on both strands.
     #[inline(always)]
     pub fn locus(self, place: u8) -> u64 {
-        let word = self.word(self.first_place() + usize::from(place)) << (64 - 2 * WORD);
+        let word = self.word(self.first_place() + usize::from(place)) << (64 - 2 * WORD.min(self.len));
         mix((word >> (64 - 2 * WORD)).min(reverse_complement_word(word) & ((1 << (2 * WORD)) - 1)))
     }
 
@@ -81,7 +85,7 @@ impl Read<'_> {
     #[inline(always)]
     pub fn flank(self, place: u8) -> u64 {
         let before = self.first_place() + usize::from(place);
-        let after = self.len - before - WORD;
+        let after = self.len.saturating_sub(before + WORD);
         let unused_bits = 64 - 2 * before.max(after).min(32) as u32;
         let behind = reverse_complement_word(self.word(before.saturating_sub(32)).unbounded_shl(unused_bits));
         mix(std::hint::select_unpredictable(after > before, self.word(before + WORD), behind)
@@ -103,10 +107,27 @@ mod tests {
         (read.locus(place), read.flank(place))
     }
 
+    /// The sender and the receiver of a read must find the same bucket for it.
+    #[test]
+    fn the_locus_and_the_flank_in_any_place_depend_on_nothing_around_the_read() {
+        let mut rng = fastrand::Rng::with_seed(2);
+        for len in 1..400 {
+            let letters = Vec::from_iter((0..len).map(|_| b"ACGT"[rng.usize(..4)]));
+            let [alone, amid] = [(&b""[..], &b""[..]), (b"TGC", &[b'T'; 70])].map(|(before, after)| {
+                let (batch, mut spans) = (Batch::from_reads([before, &letters, after], true), Vec::new());
+                let read = Read { packed: batch.stretches(&mut spans).packed, start: before.len(), len };
+                let places = (0..=len.saturating_sub(WORD).min(PLACES - 1)).map(|place| place as u8);
+                assert!(places.clone().any(|place| place == read.find_place(Instructions::best())));
+                Vec::from_iter(places.map(|place| (read.locus(place), read.flank(place))))
+            });
+            assert_eq!(alone, amid, "{len}");
+        }
+    }
+
     #[test]
     fn both_strands_of_a_read_have_one_locus_with_every_instruction_set() {
         let (mut rng, mut agreeing) = (fastrand::Rng::with_seed(1), [0; 2]);
-        let lengths = Vec::from_iter((WORD..600).filter(|len| len + 1 - WORD <= PLACES || len % 2 == 0));
+        let lengths = Vec::from_iter((WORD..600).filter(|len| len + 1 - WORD <= PLACES || len % 2 == 1));
         for &len in &lengths {
             let bases = Vec::from_iter((0..len).map(|_| rng.usize(..4)));
             let forward = Vec::from_iter(bases.iter().map(|&base| b"ACGT"[base]));

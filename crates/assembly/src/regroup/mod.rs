@@ -7,8 +7,9 @@
 //!
 //! # Faults
 //!
-//! There are as many new batches as saved ones, and each is a pure function of the reads, byte for byte. They have no second copy.
+//! Each new batch is a pure function of the reads and of the number of new batches, byte for byte. They have no second copy.
 //! Before each use, the team makes those again that no member has, and so whatever has been computed from the lost ones still holds.
+//! There are as many as saved ones, unless the first team has [begun](crate::EarlyStart) before it knew that number.
 
 mod bucket;
 mod hop;
@@ -19,16 +20,22 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_pool::{Pool, Priority, Spill, SpillCell};
 use thresh_reads::Batch;
 use thresh_shuffle::RecordBuckets;
 
-use self::hop::NOBODY;
+pub(crate) use self::hop::{Hop, Sender};
 use crate::context::Context;
+use crate::count::Sent;
+use crate::memory::Workload;
 use crate::reads::{BatchStore, Reads};
 use crate::stage::digest;
+
+/// A word of a bucket has about so many bases.
+const BASES_PER_WORD: u64 = 26;
 
 /// The regrouped batches that one node has. It keeps them when its team changes.
 #[derive(Default)]
@@ -36,9 +43,16 @@ pub(crate) struct Regrouped(Mutex<Held>);
 
 #[derive(Default)]
 struct Held {
-    /// The digest of the reads.
-    digest: u64,
-    batches: BTreeMap<usize, Arc<Mutex<Form>>>,
+    /// The digest of the reads, and the number of new batches in the whole team.
+    layout: (u64, usize),
+    batches: BTreeMap<usize, Arc<Kept>>,
+    /// What the present team has sent during the reading.
+    head_start: Option<(Arc<Hop>, Sent)>,
+}
+
+struct Kept {
+    about_bases: u64,
+    form: Mutex<Form>,
 }
 
 /// A bucket is sorted when it is first read, and stays so if memory is not short.
@@ -73,16 +87,40 @@ impl Spill for Sorted {
 }
 
 impl Regrouped {
-    /// Gives `work` a context whose reads are the regrouped ones, if the job regroups them. The whole team must call this.
-    pub fn with<T>(&self, context: &Context, work: impl FnOnce(&Context) -> Result<T>) -> Result<T> {
+    /// Gives the next hop what this team has sent early, or takes back what an earlier one has.
+    pub fn set_head_start(&self, head_start: Option<(Arc<Hop>, Sent)>) {
+        self.0.lock().head_start = head_start;
+    }
+
+    /// Agrees on the number of new batches, and leaves each with at most one member. The whole team must call this.
+    pub fn agree<'a>(&'a self, context: &Context) -> Result<Regrouping<'a>> {
+        let (team, reads, regrouped) = (context.team, &context.reads, self);
         if !context.tuning.regroups {
-            return work(context);
+            return Ok(Regrouping { regrouped, batches: None, missing: Vec::new(), begun: None });
         }
-        self.complete(context)?;
-        let (store, share) = (&Store(self, context.team.pool()), self.0.lock().batches.keys().copied().collect());
-        let digest = digest(&(context.reads.digest, "regrouped"));
-        let reads = Reads { digest, share, store, are_regrouped: true, ..context.reads };
-        work(&Context { reads, node: context.node.clone(), ..*context })
+        let head_start = self.0.lock().head_start.take();
+        if let Some((hop, sent)) = head_start
+            && let Some(had) = sent.of_team(context)?
+        {
+            let batches = hop.buckets();
+            *self.0.lock() = Held { layout: (reads.digest, batches), ..Held::default() };
+            let missing = (0..batches).collect();
+            return Ok(Regrouping { regrouped, batches: Some(batches), missing, begun: Some((hop, had)) });
+        }
+        let numbers = Vec::from_iter(self.0.lock().batches.keys().copied());
+        let own = (self.0.lock().layout, numbers);
+        let all = team.all_gather(own)?;
+        let layouts = all.iter().map(|it| it.0).filter(|&(digest, batches)| digest == reads.digest && batches > 0);
+        let layout = layouts.max().unwrap_or((reads.digest, reads.batches));
+        let mut keepers = vec![None; layout.1];
+        for (rank, (_, numbers)) in all.iter().enumerate().filter(|it| it.1.0 == layout) {
+            numbers.iter().for_each(|&number| keepers[number] = Some(rank));
+        }
+        let mut held = self.0.lock();
+        let is_same = std::mem::replace(&mut held.layout, layout) == layout;
+        held.batches.retain(|&number, _| is_same && keepers[number] == Some(team.rank()));
+        let missing = (0..layout.1).filter(|&number| keepers[number].is_none()).collect();
+        Ok(Regrouping { regrouped, batches: Some(layout.1), missing, begun: None })
     }
 
     /// Drops one batch.
@@ -93,41 +131,64 @@ impl Regrouped {
 
     /// Drops all batches.
     pub fn clear(&self) {
-        *self.0.lock() = Held::default();
+        self.0.lock().batches.clear();
+    }
+}
+
+/// What a team has agreed on.
+pub(crate) struct Regrouping<'a> {
+    regrouped: &'a Regrouped,
+    /// The number of new batches, if the job regroups its reads.
+    pub batches: Option<usize>,
+    /// Those that no member has.
+    missing: Vec<usize>,
+    /// A hop that fills all of them, and the saved batches that it has had.
+    begun: Option<(Arc<Hop>, FixedBitSet)>,
+}
+
+impl Regrouping<'_> {
+    /// Gives `work` a context whose reads are the regrouped ones, if the job regroups them. The whole team must call this.
+    pub fn with<T>(self, context: &Context, work: impl FnOnce(&Context) -> Result<T>) -> Result<T> {
+        let (Some(batches), regrouped) = (self.batches, self.regrouped) else { return work(context) };
+        if !self.missing.is_empty() {
+            self.fill(context, batches)?;
+        }
+        let store = &Store(regrouped, context.team.pool(), &context.node.workload);
+        let share = regrouped.0.lock().batches.keys().copied().collect();
+        let digest = digest(&(context.reads.digest, "regrouped", batches));
+        let reads = Reads { digest, batches, lanes: &[], share, store, are_regrouped: true, ..context.reads };
+        work(&Context { reads, node: context.node.clone(), ..*context })
     }
 
-    /// Leaves each batch with exactly one member. Those that none has are dealt out by the members' shares.
-    fn complete(&self, context: &Context) -> Result<()> {
-        let (team, Reads { digest, batches, .. }) = (context.team, &context.reads);
-        if self.0.lock().digest != *digest {
-            *self.0.lock() = Held { digest: *digest, ..Held::default() };
-        }
-        let (own, mut keepers) = (Vec::from_iter(self.0.lock().batches.keys().copied()), vec![None; *batches]);
-        for (rank, numbers) in team.all_gather(own)?.into_iter().enumerate() {
-            numbers.into_iter().for_each(|number| keepers[number] = Some(rank));
-        }
-        self.0.lock().batches.retain(|&number, _| keepers[number] == Some(team.rank()));
-        let missing = Vec::from_iter((0..*batches).filter(|&number| keepers[number].is_none()));
-        if missing.is_empty() {
-            return Ok(());
-        }
-        let (shares, spacing, mut owners) = (team.shares(), u64::MAX / missing.len() as u64, vec![NOBODY; *batches]);
-        (0..).zip(&missing).for_each(|(at, &it)| owners[it] = shares.rank_of(at * spacing + spacing / 2) as u16);
-        let buckets = hop::fill(context, &owners)?;
-        let own = missing.into_iter().filter(|&number| usize::from(owners[number]) == team.rank()).enumerate();
-        let unsorted = |(at, number)| (number, Arc::new(Mutex::new(Form::Unsorted(buckets.clone(), at))));
-        self.0.lock().batches.extend(own.map(unsorted));
+    fn fill(self, context: &Context, batches: usize) -> Result<()> {
+        let (team, shares) = (context.team, Vec::from_iter(context.team.shares().all().map(u64::from)));
+        let anew = || (Arc::new(Hop::new(team, batches, &self.missing, &shares)), FixedBitSet::new());
+        let (hop, had) = self.begun.unwrap_or_else(anew);
+        team.exchange_into(hop.clone(), |post| {
+            let send = |sender: &mut Sender, _, batch: &Batch| sender.send(team, &hop, batch, post);
+            context.scan_reads(|number| !had.contains(number), Sender::default, send).map(drop)
+        })?;
+        let (buckets, numbers) = hop.finish(team.rank())?;
+        let kept = |at| {
+            let about_bases = buckets.words_in(at) as u64 * BASES_PER_WORD;
+            Arc::new(Kept { about_bases, form: Mutex::new(Form::Unsorted(buckets.clone(), at)) })
+        };
+        self.regrouped.0.lock().batches.extend(numbers.zip((0..buckets.count()).map(kept)));
         Ok(())
     }
 }
 
-struct Store<'a>(&'a Regrouped, &'a Arc<Pool>);
+struct Store<'a>(&'a Regrouped, &'a Arc<Pool>, &'a Workload);
 
 impl BatchStore for Store<'_> {
+    fn unforeseen_bytes(&self, number: usize) -> usize {
+        self.2.beyond_thread(self.0.0.lock().batches[&number].about_bases) as usize
+    }
+
     fn get(&self, number: usize) -> io::Result<Batch> {
-        let (Self(Regrouped(held), pool), mut words) = (self, Vec::new());
-        let form = held.lock().batches[&number].clone();
-        let mut form = form.lock();
+        let (Self(Regrouped(held), pool, _), mut words) = (self, Vec::new());
+        let kept = held.lock().batches[&number].clone();
+        let mut form = kept.form.lock();
         match &*form {
             Form::Sorted(cell) => return Ok(cell.read()?.0.clone()),
             Form::Unsorted(buckets, at) => {

@@ -55,6 +55,8 @@ pub enum Run {
     GroupedShards,
     /// Like `Random`, often with piles, but the reads are regrouped, and the faults aim at the phases that use those.
     Regrouped,
+    /// Like `LateReaders`, but the others begin to regroup the reads.
+    RegroupedEarly,
     /// Like `Paired`, but crews of several nodes finish what one would, and the faults aim at that.
     Crews,
     /// Like `Random`, but the job evaluates assemblies.
@@ -227,9 +229,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         workload.first_closing = std::time::Duration::from_secs(50);
         schedule = schedule::draw_losses_of_copies();
     }
-    if let Run::LateReaders = how {
+    if let Run::LateReaders | Run::RegroupedEarly = how {
         workload.outs().iter().for_each(|out| std::fs::remove_dir(out).unwrap());
         workload = Workload::with_late_readers();
+        workload.spec.regroups = matches!(how, Run::RegroupedEarly);
         schedule::add_partial_faults(&mut schedule);
         schedule::delay_in_ingest(&mut schedule);
     }
@@ -253,7 +256,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         judge.count(CHECKSUM_OF_DRAWS, crc32fast::hash(&drawn) as usize);
     }
     log_if_asked(&judge);
-    if let Run::LateReaders = how {
+    if let Run::LateReaders | Run::RegroupedEarly = how {
         count_late_readers(&judge);
         let (late, millis) = (fastrand::usize(..judge.workload.nodes()), entropy::pick(&[5, 15, 40]));
         judge.disk(late).set_ailment(Some(Ailment::Slow(millis)));

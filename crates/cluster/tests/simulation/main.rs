@@ -104,6 +104,15 @@ fn seeds_with_regrouped_reads_keep_every_promise() {
 }
 
 #[test]
+fn seeds_that_regroup_during_the_reading_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(200..280);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::RegroupedEarly);
+    for what in [campaign::HEAD_STARTS, "faults in phase ingest", "faults in phase scatter"] {
+        assert!(seeds.clone().count() < 80 || tally.get(what).is_some_and(|&times| times > 0), "no {what}");
+    }
+}
+
+#[test]
 fn seeds_that_begin_during_the_reading_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..120);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::LateReaders);

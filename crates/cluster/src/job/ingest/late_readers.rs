@@ -2,7 +2,7 @@
 //!
 //! Each member reads in the background, and the team meets once most have finished. If the rest need much longer, the others take over
 //! their files. But nobody else can read a host's own files, and sending them elsewhere costs a slow host as much as reading them. The
-//! others then [begin to scatter](thresh_assembly::EarlyStart) what they have read.
+//! others then [begin to scatter or to regroup](thresh_assembly::EarlyStart) what they have read.
 //! `journal/starting-during-ingest.md` has the choices and the figures.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -124,10 +124,13 @@ impl Ingest<'_> {
                 Ok((self.store.get_version(version)?, given_as))
             };
             let (options, tails, own) = (&config.spec.options, (reader.tails, config.memory), standings[team.rank()]);
-            let early = EarlyStart { team, options, group_shards: config.spec.group_shards, tails, read_back };
-            let plan = early.plan(if own.is_done { own.batches } else { 0 }, so_far)?;
-            let finish_reading = || team.wait_for_self(end.wait()).map(|_| reader.own_batches.0.lock().len());
-            early.scatter(plan, &shares, (late, !own.is_done), finish_reading).map(Some)
+            let finish_reading = &|| team.wait_for_self(end.wait()).map(|_| reader.own_batches.0.lock().len());
+            let (group_shards, late) = (config.spec.group_shards, (late, !own.is_done));
+            let early = EarlyStart { team, options, group_shards, tails, read_back, late, finish_reading };
+            if config.spec.regroups {
+                return early.regroup(so_far, &shares).map(Some);
+            }
+            early.scatter(early.plan(if own.is_done { own.batches } else { 0 }, so_far)?, &shares).map(Some)
         };
         let begun = team.beside(read, meet)?.map(|head_start| Begun(head_start, reader.own_batches));
         Ok(Aftermath { begun, relieved })
@@ -152,7 +155,6 @@ impl Ingest<'_> {
         let (config, bases) = (self.config, sources.iter().map(|it| it.declared.likely_bases()).sum::<u64>());
         matches!(config.spec.task, Task::Assemble)
             && !config.spec.serve
-            && !config.spec.regroups
             && sources.iter().all(|it| it.declared.pairing.given_as.is_counted())
             && config.memory >= config.workload((bases as f64 * ROOM) as u64).liked()
     }
