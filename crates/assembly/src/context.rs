@@ -109,7 +109,7 @@ impl Context<'_> {
     }
 
     /// The same for the batches that the nodes name as their `own`, which must be among those that they hold. A node that takes one over
-    /// is sent what its owner knows of it, if there are such `inputs`.
+    /// is sent what its owner knows of it, if there are such `inputs`. Regrouped batches move only if there are none.
     pub fn scan_batches<S: Send>(
         &self,
         own: Vec<usize>,
@@ -119,13 +119,13 @@ impl Context<'_> {
     ) -> Result<Vec<S>> {
         self.progress.expect(own.len());
         let unvisited = AtomicUsize::new(own.len());
-        let tasks = match self.reads.are_regrouped {
-            true => self.team.keep(own),
-            false => self.team.share(TaskKind::OfBatch, own, inputs),
+        let tasks = match (self.reads.regrouped, inputs) {
+            (None, inputs) => self.team.share(TaskKind::OfBatch, own, inputs),
+            (Some(regrouped), None) => regrouped.share(own),
+            (Some(_), Some(_)) => self.team.keep(own),
         };
         let states = tasks.for_each(new_state, |state, task| {
-            let unforeseen = Some(self.reads.store.unforeseen_bytes(task.number)).filter(|&bytes| bytes > 0);
-            let _room = unforeseen.map(|bytes| self.team.pool().reserve(bytes)).transpose()?;
+            let _room = self.reads.regrouped.map(|it| it.make_ready(&task)).transpose()?;
             let (is_own, batch) = (task.input.is_none(), self.reads.store.get(task.number)?);
             visit(state, task, &batch)?;
             if is_own {

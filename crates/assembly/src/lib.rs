@@ -83,6 +83,7 @@ pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
 pub use crate::reads::{BatchStore, Lane, Reads};
+pub use crate::regroup::RegroupedStore;
 pub use crate::roles::{RoleReads, SplitReads};
 use crate::round::Use;
 pub use crate::sample_memo::SampleMemo;

@@ -272,7 +272,9 @@ impl Scatter {
         context.progress.note_scatter(self.bins.iter().map(|it| it.1.bytes()).sum(), self.traffic.0, self.traffic.1);
         let Some(had) = (guess == k).then(|| sent_batches(context, sent)).flatten() else {
             if context.team.rank() == 0 {
-                tracing::info!("the k-mers that were sent during the reading, at k={guess}, are not those that are counted");
+                tracing::info!(
+                    "the k-mers that were sent during the reading, at k={guess}, are not those that are counted"
+                );
             }
             return Ok(None);
         };

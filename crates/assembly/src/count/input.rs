@@ -62,12 +62,9 @@ impl<'a> Input<'a> {
                 Ok(())
             })?;
         }
-        let origin = if context.reads.are_regrouped { Origin::Regrouped } else { Origin::Reads };
+        let origin = if context.reads.regrouped.is_some() { Origin::Regrouped } else { Origin::Reads };
         context.scan_reads(is_wanted, new_state, |state, number, batch| {
-            // The regrouped batches are needed again only after a fault, or for another round.
-            if context.reads.are_regrouped && context.node.memory < context.node.workload.liked() {
-                self.regrouped.forget(number);
-            }
+            context.reads.regrouped.inspect(|it| it.release(number));
             visit(state, number, batch, origin)
         })?;
         Ok(())

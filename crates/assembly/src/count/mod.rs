@@ -30,7 +30,7 @@ mod table;
 mod tables;
 mod waves;
 
-pub(crate) use self::early::Sent;
+pub(crate) use self::early::sent_batches;
 pub use self::early::{EarlyStart, HeadStart, ReadSoFar};
 pub(crate) use self::input::Input;
 pub use self::list::KmerList;

@@ -79,7 +79,7 @@ impl Job {
                 lanes,
                 lengths: &[],
                 share,
-                are_regrouped: false,
+                regrouped: None,
                 store: self,
             },
             withheld: None,

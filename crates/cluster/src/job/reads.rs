@@ -35,7 +35,7 @@ impl<'a> SavedReads<'a> {
             lanes,
             lengths: &[],
             share,
-            are_regrouped: false,
+            regrouped: None,
             store: self,
         }
     }
