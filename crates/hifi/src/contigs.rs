@@ -12,12 +12,13 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::{BasesBuf, ContigList, Sequence, SequenceBuf, Sequences, StoredContigs};
 use thresh_reads::Batch;
 use thresh_rules::Options;
+use thresh_rules::alternates::Origin;
 use thresh_rules::hifi::spell::Vote;
-use thresh_rules::hifi::{self, Bases, Cutter, Figures, HEADER_K};
+use thresh_rules::hifi::{self, Bases, Cutter, Figures, HEADER_K, places};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, together};
 
 use crate::Watcher;
-use crate::records::{Keyed, Of, Stored, join};
+use crate::records::{Keyed, Of, Stored};
 use crate::tiles::{Numbered, SentBallot, SentBases, Tiles};
 
 /// What the reads have been assembled into.
@@ -34,10 +35,18 @@ pub struct Spelt {
 /// doubtful stretches, and its own bases.
 type SentPiece<'a> = (Of<(u32, u32)>, Of<(u32, u32)>, Keyed<u64, (u32, u32)>, Sequence<'a>);
 
+/// An alternate's draft and one of its sides, and what that faces.
+type SentOrigin = (Of<(u32, u32)>, Origin);
+
 const CIRCULAR: u32 = 1;
 const ALTERNATE: u32 = 2;
 
 type Checksum = Wrapping<u64>;
+
+/// The hash that picks the bucket in which a draft is put together.
+fn owner_of(draft: u32) -> u64 {
+    mix(u64::from(draft) + 1)
+}
 
 /// Spells all tiles. `scan` must call its argument once for each batch of the reads, on some node.
 pub fn spell(
@@ -49,14 +58,22 @@ pub fn spell(
 ) -> Result<Spelt> {
     let (bases, layout) = (tiles.fetch_bases(team, scan)?, BucketLayout::for_words(team, tiles.span / 24));
     watcher.expect(bases.indices().len());
-    let ([pieces], [spelt_tiles, spelt]) = together(team, [layout], |[channel]| {
+    let ([pieces, origins], [spelt_tiles, spelt]) = together(team, [layout; 2], |[channel, origins]| {
+        origins.with_outbox(|outbox| {
+            let ends = (0..)
+                .zip(&tiles.origins)
+                .flat_map(|(draft, two)| (0..2).map(move |side| (draft, side, two[side as usize])));
+            ends.filter_map(|(draft, side, origin)| Some((Of((draft, side)), origin?)))
+                .try_for_each(|it: SentOrigin| outbox.send_by_hash(owner_of(it.0.0.0), &it))
+        })?;
         let sent = channel.map(bases.indices(), |bucket, outbox| {
             spell_bucket(&tiles, &bases, bucket, outbox).inspect(|_| watcher.advance())
         })?;
         Ok([sent.iter().map(|it| it.0).sum(), sent.iter().map(|it| it.1).sum::<Checksum>().0])
     })?;
     watcher.verify("the tiles that were spelt", spelt_tiles, tiles.count)?;
-    let written = team.map(pieces.non_empty(), |bucket| Writer::write_bucket(team, options, &pieces, bucket))?;
+    let written =
+        team.map(pieces.non_empty(), |bucket| Writer::write_bucket(team, options, [&pieces, &origins], bucket))?;
     let (lists, read_back): (Vec<_>, Vec<Checksum>) = written.into_iter().unzip();
     let (contigs, alternates) = lists.into_iter().map(|[contigs, alternates]| (contigs, alternates)).unzip();
     let sequences = Sequences::without_graph(team, HEADER_K, [contigs, alternates])?;
@@ -93,7 +110,7 @@ fn spell_bucket(tiles: &Tiles, bases: &Inbox, bucket: usize, outbox: &mut Outbox
                 Keyed(piece.read_bases, piece.doubtful.iter().map(|it| (it.start as u32, it.end as u32)).collect());
             let record: SentPiece = (Of((draft, number)), Of((position, flags)), votes, bases.sequence());
             checksum += bases.sequence().checksum();
-            outbox.send_by_hash(mix(u64::from(draft) + 1), &record)?;
+            outbox.send_by_hash(owner_of(draft), &record)?;
         }
         count += 1;
     }
@@ -112,42 +129,57 @@ impl Writer<'_> {
     fn write_bucket(
         team: &Team,
         options: &Options,
-        inbox: &Inbox,
+        [inbox, origins]: [&Inbox; 2],
         bucket: usize,
     ) -> Result<([StoredContigs; 2], Checksum)> {
-        let mut pieces = BTreeMap::new();
+        let origins =
+            HashMap::from_iter(origins.take(bucket)?.records().map(|(Of(end), origin): SentOrigin| (end, origin)));
+        let mut drafts = BTreeMap::<_, BTreeMap<_, _>>::new();
         inbox.buckets().drain(bucket, |records| {
             for piece @ (Of((draft, tile)), Of((position, flags)), ..) in SentPiece::read_all(records) {
                 let mut words = Vec::<Word>::new();
                 piece.write(&mut words);
-                pieces
-                    .insert((draft, join(tile, position)), (position > 0, flags, RecordList::new(words, team.pool())?));
+                drafts
+                    .entry((draft, flags))
+                    .or_default()
+                    .insert((tile, position), RecordList::new(words, team.pool())?);
             }
             Ok(())
         })?;
         let mut writer = Writer { team, options, lists: [HEADER_K; 2].map(ContigList::new), read_back: Wrapping(0) };
-        let mut pieces = pieces.into_iter().map(|((draft, _), piece)| (draft, piece)).peekable();
-        let mut last_draft = None;
-        while let Some((draft, (_, flags, first))) = pieces.next() {
-            let rest =
-                std::iter::from_fn(|| pieces.next_if(|(next, (is_broken_off, ..))| *next == draft && !is_broken_off));
-            let lists = Vec::from_iter([first].into_iter().chain(rest.map(|it| it.1.2)));
-            let is_whole = last_draft.replace(draft) != Some(draft) && pieces.peek().is_none_or(|next| next.0 != draft);
-            writer.add(lists, if is_whole { flags } else { flags & !CIRCULAR })?;
+        for ((draft, flags), pieces) in drafts {
+            // Each tile has a first piece, which goes on from the tile before. Any other begins a new part.
+            let (mut parts, mut tiles) = (vec![Vec::new()], 0..);
+            for ((_, position), list) in pieces {
+                parts.extend((position > 0).then(Vec::new));
+                let tile = (position == 0).then(|| tiles.next()).flatten();
+                parts.last_mut().expect("there is a first").push((tile, list));
+            }
+            let is_whole = parts.len() == 1;
+            let origins = [0, 1].map(|side| origins.get(&(draft, side)).copied().filter(|_| is_whole));
+            let flags = if is_whole { flags } else { flags & !CIRCULAR };
+            parts.into_iter().try_for_each(|part| writer.add(draft, part, flags, origins))?;
         }
         let [contigs, alternates] = writer.lists;
         Ok(([contigs.store(team)?, alternates.store(team)?], writer.read_back))
     }
 
-    /// Adds the sequence of some pieces.
-    fn add(&mut self, pieces: Vec<RecordList>, flags: u32) -> Result<()> {
+    /// Adds the sequence of some pieces of a draft. Each comes after the position of its tile, if it is the first of that.
+    fn add(
+        &mut self,
+        draft: u32,
+        pieces: Vec<(Option<usize>, RecordList)>,
+        flags: u32,
+        origins: [Option<Origin>; 2],
+    ) -> Result<()> {
         let (mut bases, mut ranges, mut read_bases) = (BasesBuf::new(self.team.pool()), Vec::new(), 0);
-        let mut doubtful = Vec::new();
-        for list in pieces {
+        let (mut doubtful, mut visits) = (Vec::new(), Vec::new());
+        for (tile, list) in pieces {
             let record = list.read()?;
             let (_, _, Keyed(more, stretches), piece) = SentPiece::take(&mut &record[..]);
             doubtful.extend(stretches.iter().map(|it| bases.spelt() + it.0 as usize..bases.spelt() + it.1 as usize));
             ranges.push(bases.spelt()..bases.spelt() + piece.len());
+            visits.extend(tile.and_then(|tile| places::visit(draft, tile, ranges[ranges.len() - 1].clone())));
             bases.append(thresh_graph::Bases::Whole(piece), 0..piece.len())?;
             read_bases += more;
         }
@@ -159,9 +191,9 @@ impl Writer<'_> {
             match hifi::is_alternate(bases.len(), flags & ALTERNATE != 0, self.options) {
                 None => Ok(()),
                 Some(false) => {
-                    self.lists[0].push_with_case(bases, total_count(), &[], flags & CIRCULAR != 0, &doubtful)
+                    self.lists[0].push_with_case(bases, total_count(), &visits, flags & CIRCULAR != 0, &doubtful)
                 }
-                Some(true) => self.lists[1].push_long_alternate(bases, total_count(), [None; 2]),
+                Some(true) => self.lists[1].push_long_alternate(bases, total_count(), origins),
             }
         })
     }

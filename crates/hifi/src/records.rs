@@ -191,13 +191,24 @@ impl Flat for Share {
     type Words = [u64; 3];
 
     fn to_words(self) -> [u64; 3] {
-        let Self { draft, member, vertex, position, unused } = self;
-        [join(draft, member), join(vertex.0, position as u32), join(unused[0].into(), unused[1].into())]
+        let Self { draft, member, vertex, position, unused, is_short } = self;
+        [
+            join(draft, member),
+            join(vertex.0, position as u32),
+            join(u32::from(unused[0]) << 16 | u32::from(unused[1]), is_short.into()),
+        ]
     }
 
     fn from_words(words: [u64; 3]) -> Self {
-        let [(draft, member), (vertex, position), (before, after)] = words.map(halves);
-        Self { draft, member, vertex: Vertex(vertex), position: position as i32, unused: [before as u16, after as u16] }
+        let [(draft, member), (vertex, position), (unused, is_short)] = words.map(halves);
+        Self {
+            is_short: is_short == 1,
+            draft,
+            member,
+            vertex: Vertex(vertex),
+            position: position as i32,
+            unused: [(unused >> 16) as u16, unused as u16],
+        }
     }
 }
 

@@ -6,10 +6,11 @@
 use foldhash::HashMap;
 use thresh_exchange::{Result, Team};
 use thresh_reads::Batch;
+use thresh_rules::alternates::Origin;
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::Arc;
 use thresh_rules::hifi::tiles::{Ballot, Seat, Tile, Voter};
-use thresh_rules::hifi::{ReadId, Vertex};
+use thresh_rules::hifi::{ReadId, Vertex, places};
 use thresh_shuffle::{BucketLayout, Channel, Inbox, Outbox, Record, RecordList, Word, together};
 
 use crate::graph::{Found, Layout, Overlapped};
@@ -64,6 +65,8 @@ pub struct Tiles {
     /// The compressed bases in all drafts.
     pub(crate) span: u64,
     pub(crate) is_ploidy_doubtful: bool,
+    /// The origins of each draft, on the first node.
+    pub(crate) origins: Vec<[Option<Origin>; 2]>,
     /// Says which bucket each tile is in.
     owners: Dealer,
     /// The layout of the shuffles to those.
@@ -92,6 +95,7 @@ impl Tiles {
         batches: usize,
     ) -> Result<Self> {
         let Overlapped { summary, homes, reads, found } = reads;
+        let origins = places::origins(&drafts);
         let members = [summary.ids; 2].map(ReadSet::new);
         let counts = team.map(drafts.iter().collect(), |draft| {
             draft
@@ -141,7 +145,7 @@ impl Tiles {
             words.dedup();
             Ok(RecordList::new(words.into_iter().map(u64::to_le_bytes).collect(), team.pool())?)
         })?;
-        Ok(Self { count, span, is_ploidy_doubtful, owners, layout, tiles, members, ballots, wanted })
+        Ok(Self { count, span, is_ploidy_doubtful, origins, owners, layout, tiles, members, ballots, wanted })
     }
 
     /// Sends the voters' bases to their tiles. `scan` must call its argument once for each batch, on some node.

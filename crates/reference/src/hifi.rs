@@ -13,6 +13,7 @@ use thresh_rules::hifi::choice::{Probes, probe, sampled_seeds, suffice};
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
+use thresh_rules::hifi::places;
 use thresh_rules::hifi::purge::{Stated, purged};
 use thresh_rules::hifi::seeds::{Counted, GREATEST_COUNT, Place, seeds};
 use thresh_rules::hifi::spell::{Piece, Vote};
@@ -238,7 +239,7 @@ fn spell(
         }
     }
     let mut sequences = Sequences { k: hifi::HEADER_K, contigs: Vec::new(), alternates: Vec::new(), scaffolds: None };
-    for draft in drafts {
+    for ((number, draft), origins) in (0..).zip(drafts).zip(places::origins(drafts)) {
         let tiles = Vec::from_iter(draft.tiles()).into_par_iter().map_init(Cutter::default, |cutter, (tile, seats)| {
             let mut votes = Vec::new();
             for seat in seats {
@@ -249,22 +250,24 @@ fn spell(
             }
             tile.spell(|id| &reads[&id].tokens, &votes, cutter)
         });
-        let mut pieces = vec![Piece::default()];
-        for mut more in tiles.collect::<Vec<_>>() {
-            let (last, first) = (pieces.last_mut().expect("there is a first"), more.remove(0));
+        // Each part of the draft without a break, and the visits of its tiles.
+        let mut parts = vec![(Piece::default(), Vec::new())];
+        for (tile, mut more) in tiles.collect::<Vec<_>>().into_iter().enumerate() {
+            let ((last, visits), first) = (parts.last_mut().expect("there is a first"), more.remove(0));
             let before = last.bases.len();
+            visits.extend(places::visit(number, tile, before..before + first.bases.len()));
             last.doubtful.extend(first.doubtful.iter().map(|it| before + it.start..before + it.end));
             last.bases.extend(first.bases);
             last.read_bases += first.read_bases;
-            pieces.extend(more);
+            parts.extend(more.into_iter().map(|piece| (piece, Vec::new())));
         }
-        let is_circular = draft.is_circular && pieces.len() == 1;
-        for Piece { bases, read_bases, doubtful } in pieces {
+        let (is_circular, origins) = if parts.len() == 1 { (draft.is_circular, origins) } else { (false, [None; 2]) };
+        for (Piece { bases, read_bases, doubtful }, visits) in parts {
             let Some(is_alternate) = hifi::is_alternate(bases.len(), draft.is_alternate, options) else { continue };
             let contig = Contig { total_count: hifi::total_count(bases.len(), read_bases), bases, ..Contig::default() };
             match is_alternate {
-                true => sequences.alternates.push(contig),
-                false => sequences.contigs.push(Contig { is_circular, lower_case: doubtful, ..contig }),
+                true => sequences.alternates.push(Contig { origins, ..contig }),
+                false => sequences.contigs.push(Contig { is_circular, visits, lower_case: doubtful, ..contig }),
             }
         }
     }

@@ -70,6 +70,8 @@ pub enum Run {
     LongReads,
     /// Like `Random`, with accurate long reads alone, and with faults aimed at their phases.
     Hifi,
+    /// Like `Hifi`, with pairs too, whose place the long reads mostly take.
+    HifiBesidePairs,
     /// Like `Random`, in racks, and with hosts that leave, move and are replaced.
     Elastic,
     /// A stream in racks, often with three copies, and with hosts that stand by, leave together and are swept by cleaners.
@@ -172,7 +174,8 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         crate::lanes::pair_up_with_libraries(&mut workload);
     }
     let is_spanned = matches!(how, Run::LongReads) && crate::lanes::pair_up_with_long_reads(&mut workload);
-    let is_assembled = matches!(how, Run::Hifi) && crate::hifi::give_hifi_reads(&mut workload);
+    let is_assembled = matches!(how, Run::Hifi | Run::HifiBesidePairs)
+        && crate::hifi::give_hifi_reads(&mut workload, matches!(how, Run::HifiBesidePairs));
     if let Run::Chromosomes = how {
         crate::chromosomes::order_instead(&mut workload);
         schedule::aim_at(&crate::chromosomes::PHASES, &mut schedule);
@@ -197,6 +200,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     | Run::Libraries
     | Run::LongReads
     | Run::Hifi
+    | Run::HifiBesidePairs
     | Run::Chromosomes
     | Run::Evaluation = how
     {
@@ -213,7 +217,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     if let Run::LongReads = how {
         schedule::aim_at(&[thresh_cluster::Phase::named("span")], &mut schedule);
     }
-    if let Run::Hifi = how {
+    if let Run::Hifi | Run::HifiBesidePairs = how {
         crate::hifi::aim(&mut schedule);
     }
     if let Run::Elastic = how {

@@ -1,10 +1,12 @@
-//! Replaces a workload's reads by accurate long ones, which are assembled alone.
+//! Replaces a workload's reads by accurate long ones, which are assembled alone, even if there are pairs too.
 
 use thresh_cluster::{Phase, SourceKind};
+use thresh_reference::Reads;
 use thresh_rules::Options;
 use thresh_rules::library::GivenAs;
 
 use crate::entropy::{one_in, pick};
+use crate::lanes::draw_scaled_lane;
 use crate::schedule::{Fault, Trigger};
 use crate::workload::{Input, Workload, assemble, bases, reverse_complement};
 
@@ -18,7 +20,7 @@ pub const PHASES: [Phase; 6] = [
 ];
 
 /// Draws the reads of a chromosome with a repeat, and perhaps of a deep circle. Says whether they make one contig of the chromosome.
-pub fn give_hifi_reads(workload: &mut Workload) -> bool {
+pub fn give_hifi_reads(workload: &mut Workload, has_pairs: bool) -> bool {
     let (repeat, stretch) = (bases(1500), || bases(fastrand::usize(4000..8000)));
     let chromosome = [stretch(), repeat.clone(), stretch(), repeat, stretch()].concat();
     let circle = bases(7000).repeat(2);
@@ -41,7 +43,19 @@ pub fn give_hifi_reads(workload: &mut Workload) -> bool {
     if are_declared && inputs.iter().all(|input| input.declared.kind != SourceKind::Stream) {
         inputs.iter_mut().for_each(|input| input.declared.pairing.given_as = GivenAs::LongReads);
     }
-    (workload.expected, workload.inputs, workload.reads) = (assemble(&reads, &spec.options), inputs, reads);
+    if has_pairs {
+        let pair = |insert: &[u8]| [insert[..80].to_vec(), reverse_complement(&insert[170..])];
+        let pairs =
+            Vec::from_iter((0..200).map(|_| pair(&chromosome[fastrand::usize(..chromosome.len() - 250)..][..250])));
+        inputs.push(draw_scaled_lane(inputs.len(), &pairs, true, spec, 10));
+        let mut all = Reads::from_pairs(pairs.clone());
+        all.add_long_reads(reads);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        (workload.expected, reads) = (pool.install(|| thresh_reference::assemble(&all, &spec.options)), pairs.concat());
+    } else {
+        workload.expected = assemble(&reads, &spec.options);
+    }
+    (workload.inputs, workload.reads) = (inputs, reads);
     workload.expected.contigs.split(|&letter| letter == b'\n').any(|line| 10 * line.len() > 9 * chromosome.len())
 }
 

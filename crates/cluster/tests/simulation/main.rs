@@ -192,6 +192,14 @@ fn seeds_with_hifi_reads_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_hifi_reads_beside_pairs_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..40);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::HifiBesidePairs);
+    let times = tally.get("jobs that HiFi reads make one contig of");
+    assert!(seeds.count() < 40 || times.is_some_and(|&times| times > 10), "{times:?}");
+}
+
+#[test]
 fn seeds_with_hic_or_a_relative_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..100);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::Chromosomes);

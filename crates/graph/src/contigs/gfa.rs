@@ -5,7 +5,7 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_rules::Options;
-use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader, lower};
+use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader, Visit, lower};
 use thresh_shuffle::{Record, RecordList, all_to_all};
 
 use super::list::Contig;
@@ -49,29 +49,35 @@ impl<'a> Text<'a> {
                     links.of(from).iter().map(link).filter(Link::is_written).for_each(|it| it.write(out, k, has_paths));
                 }
                 while let Some(((_, name), contig)) = paths.next_if(|&((last, _), _)| last == unitig.id) {
-                    write_path(name, contig, &names, out, flush)?;
+                    write_path((name, contig), &Vec::from_iter(contig.visits()), &names, out, flush)?;
                 }
             }
             Ok(())
         })
     }
 
-    /// The same for contigs that were made without unitigs. Each is one segment.
+    /// The same for contigs that were made without unitigs. Each is one segment, whatever it visits.
     fn of_paths_alone(team: &Team, contigs: &'a Contigs, names: Names) -> Result<Self> {
         let is_first_node = team.rank() == 0;
         Self::measured_in_steps(team, contigs.chunks(), move |chunk, out, flush| {
             if is_first_node && chunk == 0 {
                 out.extend_from_slice(GFA_HEADER);
             }
-            contigs.try_for_each(chunk, |name, contig| write_path(name, contig, &names, out, flush))
+            contigs.try_for_each(chunk, |name, contig| write_path((name, contig), &[], &names, out, flush))
         })
     }
 }
 
-fn write_path(name: u64, contig: Contig, names: &Names, out: &mut Vec<u8>, flush: &mut Flush) -> Result<()> {
+fn write_path(
+    (name, contig): (u64, Contig),
+    visits: &[Visit],
+    names: &Names,
+    out: &mut Vec<u8>,
+    flush: &mut Flush,
+) -> Result<()> {
     let mut lower_case = Vec::from_iter(contig.lower_case());
     lower_case.sort_unstable_by_key(|stretch| stretch.start);
-    contig.header(name).write_path(out, names, &Vec::from_iter(contig.visits()), |range, out| {
+    contig.header(name).write_path(out, names, visits, |range, out| {
         write_letters(contig.sequence, range, out, flush, |start, letters| {
             let (later, end) = (&lower_case[lower_case.partition_point(|it| it.end <= start)..], start + letters.len());
             lower(letters, start, later.iter().take_while(|it| it.start < end).cloned());

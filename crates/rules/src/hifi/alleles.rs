@@ -10,6 +10,7 @@
 use std::collections::BTreeSet;
 
 use super::layout::{Draft, positions};
+use super::overlaps::is_periodic;
 use super::seeds::seed_of;
 use super::{Token, Vertex, flipped, span};
 
@@ -21,6 +22,9 @@ pub const MOST_COPIES: usize = 4;
 const MARKERS_PER_SHARED: usize = 25;
 /// The markers of one allele lie on diagonals that are at most so many compressed bases apart.
 const BAND: i64 = 5000;
+
+/// A draft of fewer compressed bases is [short](Share::is_short).
+const LONGEST_SCRAP: i64 = 30_000;
 
 /// The part of a member that its draft is spelt from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +39,8 @@ pub struct Share {
     pub position: i32,
     /// Its tokens before that part, and after it.
     pub unused: [u16; 2],
+    /// Whether the draft is a scrap if it lies wholly within a tandem array. Chance errors make many of those.
+    pub is_short: bool,
 }
 
 /// A cut in a draft.
@@ -81,19 +87,25 @@ impl Draft {
     /// The shares of its members, given its position among the drafts. An alternate has none.
     pub fn shares(&self, draft: u32) -> impl Iterator<Item = Share> {
         let members = if self.is_alternate { &[] } else { &self.members[..] };
+        let is_short = !self.is_circular && self.span() < LONGEST_SCRAP;
         members.iter().zip(positions(members)).enumerate().map(move |(at, (member, position))| Share {
             draft,
             member: at as u32,
             vertex: member.entry.to,
             position: position as i32,
             unused: [member.entry.before, members[(at + 1) % members.len()].entry.after],
+            is_short,
         })
     }
 }
 
 impl Share {
-    /// The pairs of tokens in it with their keys, given the tokens of the member's first strand. Weak ones are left out.
+    /// The pairs of tokens in it with their keys, given the tokens of the member's first strand. Weak ones are left out,
+    /// and so are those of a scrap.
     pub fn markers(self, tokens: &[Token]) -> Vec<(u64, Marker)> {
+        if self.is_short && is_periodic(tokens) {
+            return Vec::new();
+        }
         let tokens = if self.vertex.is_reversed() { flipped(tokens).collect() } else { tokens.to_vec() };
         let ([first, after], len, whole) = (self.unused.map(usize::from), tokens.len(), span(&tokens));
         let mut before = span(&tokens[..first.max(1) - 1]);

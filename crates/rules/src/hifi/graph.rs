@@ -119,6 +119,13 @@ impl Graph {
         &self.arcs[start as usize..][..used.into()]
     }
 
+    /// The longest overlap that a vertex had with a read that is in a draft by now.
+    pub(super) fn arc_to_draft(&self, from: Vertex) -> Option<Arc> {
+        let (start, all, _) = self.lists[from.index()];
+        let arcs = self.arcs[start as usize..][..all.into()].iter().copied();
+        arcs.filter(|arc| self.states[arc.to.read() as usize] == State::LaidOut).max_by_key(|&arc| (arc.overlap, arc))
+    }
+
     /// The number of arcs that lead to a vertex.
     pub(super) fn entries(&self, to: Vertex) -> usize {
         self.lists[to.flipped().index()].2.into()

@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::Vertex;
 use super::graph::Graph;
 use super::overlaps::Arc;
+use super::places::Beside;
 use crate::{Haplotypes, Options};
 
 /// A path of fewer reads than this, with those that they contain, is left out.
@@ -40,6 +41,8 @@ pub struct Draft {
     pub is_alternate: bool,
     /// The arcs that lead on from its first end and from its last, as long as it is a path of the graph.
     pub links: [Vec<Arc>; 2],
+    /// Where those two ends belong, if it is an alternate.
+    pub beside: [Option<Beside>; 2],
 }
 
 /// The compressed bases before each of some consecutive members.
@@ -119,7 +122,19 @@ impl Graph {
         let member =
             |arc: Arc| Member { entry: by_id(arc), span: self.node(arc.to).span, weight: self.node(arc.to).weight };
         let links = [first.flipped(), last].map(|end| self.arcs(end).iter().copied().map(by_id).collect());
+        let before = |arc: Arc| Beside {
+            vertex: by_id(arc).to.flipped(),
+            offset: i64::from(self.node(arc.to).span) - i64::from(arc.overlap),
+        };
+        let after = |arc: Arc| Beside { vertex: by_id(arc).to, offset: arc.overlap.into() };
+        let beside = [self.arc_to_draft(first.flipped()).map(before), self.arc_to_draft(last).map(after)];
         let entries = [closing.unwrap_or(Arc { to: first, ..Arc::default() })].into_iter().chain(entries);
-        Draft { members: entries.map(member).collect(), is_circular: closing.is_some(), is_alternate: false, links }
+        Draft {
+            members: entries.map(member).collect(),
+            is_circular: closing.is_some(),
+            is_alternate: false,
+            links,
+            beside,
+        }
     }
 }

@@ -26,6 +26,8 @@ mod figures;
 pub mod graph;
 pub mod layout;
 pub mod overlaps;
+mod pieces;
+pub mod places;
 pub mod purge;
 pub mod seeds;
 pub mod spell;
@@ -51,6 +53,8 @@ pub const OVERLAPPING: Round = Round { seed_len: 8, thinning: Thinning::Never };
 pub const FEWEST_TOKENS: usize = 8;
 /// So many distinct reads can be assembled.
 pub const MOST_READS: u64 = 1 << 31;
+/// The compressed bases in a hundred bases of a genome.
+const COMPRESSED_PERCENT: u64 = 70;
 
 /// How the reads find their partners once.
 #[derive(Clone, Copy, Debug, serde::Serialize)]

@@ -70,6 +70,13 @@ impl Seat {
     }
 }
 
+/// The first and the last member of each tile, from one member to another, given the positions of all.
+pub(super) fn ranges(positions: &[i64], [first, last]: [usize; 2]) -> Vec<[usize; 2]> {
+    let from =
+        |start: usize| [start, (start..last).find(|&at| positions[at] - positions[start] >= TILE_SPAN).unwrap_or(last)];
+    std::iter::successors(Some(from(first)), |&[_, end]| (end < last).then(|| from(end))).collect()
+}
+
 impl Draft {
     /// Its tiles in order, each with its seats.
     pub fn tiles(&self) -> impl Iterator<Item = (Tile, Vec<Seat>)> + use<> {
@@ -79,11 +86,7 @@ impl Draft {
             if is_linear { (self.members.clone(), [0, len - 1]) } else { (self.members.repeat(3), [len, 2 * len]) };
         let positions = positions(&members);
         let longest = members.iter().map(|it| i64::from(it.span)).max().unwrap_or(0);
-        let mut next = Some(first);
-        std::iter::from_fn(move || {
-            let start = next?;
-            let end = (start..last).find(|&at| positions[at] - positions[start] >= TILE_SPAN).unwrap_or(last);
-            next = (end < last).then_some(end);
+        ranges(&positions, [first, last]).into_iter().map(move |[start, end]| {
             let is_terminal = [is_linear && start == first, is_linear && end == last];
             // A joint lies within the overlap, which reaches no further than this.
             let reach = if is_terminal[1] { members[end].span } else { members[end].entry.overlap };
@@ -99,7 +102,7 @@ impl Draft {
             let seats =
                 seats.filter(|&at| at >= start || needed[0] < positions[at] + i64::from(members[at].span)).map(seat);
             let entries = members[start..=end].iter().map(|it| it.entry).collect();
-            Some((Tile { entries, is_terminal }, seats.collect()))
+            (Tile { entries, is_terminal }, seats.collect())
         })
     }
 }

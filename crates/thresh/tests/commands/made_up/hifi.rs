@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 
-use super::{Sample, share_found};
+use super::{Sample, both_strands, share_found};
+use crate::common::reverse_complement;
 
 const READ: usize = 9000;
 
@@ -69,6 +70,41 @@ fn a_duplication_at_the_end_of_a_chromosome_joins_it_to_no_other() {
     let [other_one, other_two] = [&one, &two].map(|it| sample.mutated(it, 500));
     sample.assemble_hifi(&[(&one, 18), (&other_one, 18), (&two, 18), (&other_two, 18)], &[], "");
     assert_eq!(sample.contig_lengths(), [600_000, 400_000]);
+}
+
+#[test]
+fn each_alternate_says_about_where_it_belongs() {
+    let mut sample = Sample::new(7);
+    let one = sample.random(700_000);
+    for differing in [vec![(0, 700_000)], vec![(100_000, 105_000), (300_000, 500_000)]] {
+        let mut other = one.clone();
+        differing.iter().for_each(|&(from, to)| other.replace_range(from..to, &sample.mutated(&one[from..to], 300)));
+        sample.assemble_hifi(&[(&one, 18), (&other, 18)], &[], "");
+        let (text, contigs) = (sample.sandbox.read("out/alternates.fa"), sample.sequences("out/contigs.fa"));
+        let alternates = sample.sequences("out/alternates.fa");
+        assert_eq!((contigs.len(), alternates.len()), (1, differing.len()));
+        for (header, letters) in text.lines().step_by(2).zip(alternates) {
+            let tag = |name: &str| header.split(' ').find_map(|it| it.strip_prefix(name)).expect(header);
+            let letters = if tag("ST:A:") == "-" { reverse_complement(&letters) } else { letters };
+            let begin =
+                (0..).find_map(|at| contigs[0].find(&letters[at..at + 40]).map(|it| it.saturating_sub(at))).unwrap();
+            let is_near = |name: &str, place: usize| tag(name).parse::<usize>().unwrap().abs_diff(place) < 9000;
+            assert!(
+                tag("CT:Z:") == "ctg1" && is_near("BG:i:", begin) && is_near("EN:i:", begin + letters.len()),
+                "{header}: {begin}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_array_of_equal_units_leaves_no_contig_within_another() {
+    let mut sample = Sample::new(6);
+    let chromosome = [sample.random(100_000), sample.random(5000).repeat(60), sample.random(100_000)].concat();
+    sample.assemble_hifi(&[(&chromosome, 25)], &[], "");
+    let contigs = sample.sequences("out/contigs.fa");
+    let holders = |contig: &String| both_strands(&contigs).iter().filter(|it| it.contains(contig)).count();
+    assert!(contigs.len() <= 4 && contigs.iter().all(|it| holders(it) == 1), "{:?}", sample.contig_lengths());
 }
 
 #[test]
