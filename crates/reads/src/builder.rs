@@ -62,6 +62,11 @@ impl BatchBuilder {
     /// The most letters in a batch. Positions are 32 bits wide, and kernels may look a little past the end.
     pub const MAX_BASES: usize = (u32::MAX - 0xffff) as usize;
 
+    /// An empty one that can take so many letters without growing.
+    pub fn with_room_for(bases: usize) -> Self {
+        Self { words: Vec::with_capacity(bases / LANES + 16), ..Self::default() }
+    }
+
     /// Adds a read given as letters. U is T, and any other byte but ACGT, in either case, is recorded as unknown.
     pub fn push(&mut self, letters: &[u8]) {
         self.extend(letters);
@@ -85,19 +90,6 @@ impl BatchBuilder {
             let word = u64::from_le_bytes(rest.first_chunk().copied().unwrap_or_else(|| padded(rest, 0)));
             self.append(word >> (at % 4 * 2), STEP.min(bases.end - at));
         }
-        self.end_read(0);
-    }
-
-    /// Adds a read of so many bases that begins with a word. Its bits beyond the last base must be zero.
-    #[inline(always)]
-    pub fn push_words(&mut self, words: &[[u8; 8]], bases: usize) {
-        let (held_bits, mut partial_word) = (2 * (self.bases % LANES), self.partial_word);
-        self.words.reserve(words.len() + 1);
-        self.words.extend(words.iter().chain([&[0; 8]]).map(|&word| {
-            let shifted = u128::from(u64::from_le_bytes(word)) << held_bits;
-            (std::mem::replace(&mut partial_word, (shifted >> 64) as u64) | shifted as u64).to_le()
-        }));
-        self.cut_to(self.bases + bases);
         self.end_read(0);
     }
 

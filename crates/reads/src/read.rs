@@ -25,6 +25,13 @@ pub struct PackedRead<'a> {
 }
 
 impl<'a> PackedRead<'a> {
+    /// The read of so many known bases with which `packed` begins. Those must be followed by [`thresh_dna::Stretches::PADDING`] bytes.
+    #[inline(always)]
+    pub fn at_start_of(packed: &'a [u8], len: usize) -> Self {
+        let (end, gaps) = (len as u32, Gaps { start: u32::MAX, end: u32::MAX, rest: &[] });
+        Self { packed, start: 0, end, low_quality_start: end, gaps }
+    }
+
     /// The number of letters, unknown ones included.
     #[inline]
     pub fn len(&self) -> usize {

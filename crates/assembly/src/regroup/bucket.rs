@@ -2,12 +2,18 @@
 //!
 //! In the bucket, each read is a [`Header`] and then its bases in whole words, with zeros after the last.
 
-use thresh_dna::{Instructions, prefetch};
-use thresh_reads::{Batch, BatchBuilder};
+use thresh_dna::{Instructions, Stretches, prefetch};
+use thresh_reads::{Batch, BatchBuilder, PackedRead};
 use thresh_shuffle::Word;
 
-/// Reads are ordered by so many bits of their locus, and then by those of their flank that fill half a word.
-const LOCUS_BITS: u32 = 20;
+/// Reads are ordered by so many bits, of which the first are of their locus and the others of their flank.
+const ORDER_BITS: u32 = 28;
+const LOCUS_BITS: u32 = 15;
+/// The keys of the reads are sorted by so many digits of so many bits.
+const DIGITS: usize = 4;
+const DIGIT_BITS: u32 = 11;
+const LEAST_PLACE_BITS: u32 = u64::BITS - DIGITS as u32 * DIGIT_BITS;
+pub(super) const PADDING_WORDS: usize = Stretches::PADDING / size_of::<Word>();
 /// How far ahead of the one that is copied the reads are fetched from memory.
 const READS_AHEAD: usize = 8;
 
@@ -20,6 +26,18 @@ impl Header {
     #[inline(always)]
     pub fn new(locus: u64, flank: u64, len: usize) -> Self {
         Self((locus << (64 - LOCUS_BITS) | flank >> LOCUS_BITS) >> 32 << 32 | len as u64)
+    }
+
+    /// That of the read at the start of some words.
+    #[inline(always)]
+    fn of(words: &[Word]) -> Self {
+        Self(u64::from_le_bytes(words[0]))
+    }
+
+    /// The number of words that its bases fill.
+    #[inline(always)]
+    fn words(self) -> usize {
+        self.len().div_ceil(32)
     }
 
     #[inline(always)]
@@ -35,42 +53,58 @@ impl From<Header> for Word {
     }
 }
 
-/// The header of the read at the start of some words, and its bases.
-#[inline(always)]
-fn read_at(words: &[Word]) -> (Header, &[Word]) {
-    let header = Header(u64::from_le_bytes(words[0]));
-    (header, &words[1..=header.len().div_ceil(32)])
-}
-
-/// The batch of these reads.
-pub(super) fn sort(words: &[Word]) -> Batch {
-    // A key has a read's order, then a hash of its bases, and then where it is.
-    let (place_bits, mut keys, mut at) = (usize::BITS - words.len().leading_zeros(), Vec::new(), 0);
-    keys.reserve(words.len() / 5);
-    while at < words.len() {
-        let (header, bases) = read_at(&words[at..]);
-        let hash = u64::from_le_bytes(bases[0]).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        keys.push((header.0 >> 32 << 32 | hash >> 32) >> place_bits << place_bits | at as u64);
-        at += 1 + bases.len();
-    }
-    let from = |key: u64| &words[(key & ((1 << place_bits) - 1)) as usize..];
-    keys.sort_unstable();
+/// The batch of the reads in some words, which are followed by [`PADDING_WORDS`].
+pub(super) fn sort(padded: &[Word]) -> Batch {
+    let place_bits = (usize::BITS - padded.len().leading_zeros()).max(LEAST_PLACE_BITS);
+    let from = |key: u64| &padded[(key & ((1 << place_bits) - 1)) as usize..];
+    let mut keys = sorted(keys_of(padded, place_bits));
     for alike in keys.chunk_by_mut(|a, b| (a ^ b) >> place_bits == 0).filter(|it| it.len() > 1) {
-        let read = |key| from(key)[..=read_at(from(key)).1.len()].iter().map(|&word| u64::from_le_bytes(word));
-        alike.sort_unstable_by(|&one, &other| read(one).cmp(read(other)));
+        let read = |key| &from(key)[..=Header::of(from(key)).words()];
+        if alike[1..].iter().any(|&other| read(other) != read(alike[0])) {
+            alike.sort_unstable_by_key(|&key| read(key));
+        }
     }
-    let mut builder = BatchBuilder::default();
+    let mut builder = BatchBuilder::with_room_for(32 * (padded.len() - keys.len()));
     Instructions::best().run(
         #[inline(always)]
         || {
             for (at, &key) in keys.iter().enumerate() {
-                keys.get(at + READS_AHEAD).inspect(|&&later| prefetch(from(later).as_ptr()));
-                let (header, bases) = read_at(from(key));
-                builder.push_words(bases, header.len());
+                let later = from(keys[(at + READS_AHEAD).min(keys.len() - 1)]).as_ptr();
+                [later, later.wrapping_byte_add(47)].into_iter().for_each(prefetch);
+                builder.push_read(PackedRead::at_start_of(from(key)[1..].as_flattened(), Header::of(from(key)).len()));
             }
         },
     );
     builder.finish(false)
+}
+
+/// A key has a read's order, then a hash of its first and last bases, and in so many bits where it is.
+fn keys_of(padded: &[Word], place_bits: u32) -> Vec<u64> {
+    let (mut keys, mut at) = (Vec::with_capacity(padded.len() / 5), 0);
+    while at < padded.len() - PADDING_WORDS {
+        let header = Header::of(&padded[at..]);
+        let [first, last] = [1, header.words()].map(|word| u64::from_le_bytes(padded[at + word]));
+        let hash = (first ^ last.rotate_left(31)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        keys.push((header.0 & !(u64::MAX >> ORDER_BITS) | hash >> ORDER_BITS) >> place_bits << place_bits | at as u64);
+        at += 1 + header.words();
+    }
+    keys
+}
+
+/// Sorts keys by all but their [`LEAST_PLACE_BITS`], a digit at a time.
+fn sorted(mut keys: Vec<u64>) -> Vec<u64> {
+    let digit = |key: u64, at: usize| (key >> (LEAST_PLACE_BITS + DIGIT_BITS * at as u32)) as usize % (1 << DIGIT_BITS);
+    let (mut places, mut other) = ([[0_u32; 1 << DIGIT_BITS]; DIGITS], vec![0; keys.len()]);
+    keys.iter().for_each(|&key| (0..DIGITS).for_each(|at| places[at][digit(key, at)] += 1));
+    for (at, places) in places.iter_mut().enumerate() {
+        places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for &key in &keys {
+            let place = &mut places[digit(key, at)];
+            (other[*place as usize], *place) = (key, *place + 1);
+        }
+        std::mem::swap(&mut keys, &mut other);
+    }
+    keys
 }
 
 #[cfg(test)]
@@ -95,7 +129,7 @@ mod tests {
                 let word = |bases: &[u8]| bases.iter().rfold(0, |later, &base| later << 2 | u64::from(base));
                 words.extend(bases.chunks(32).map(|bases| word(bases).to_le_bytes()));
             }
-            sort(&words)
+            sort(&[&words[..], &[[0xa7; 8]; PADDING_WORDS]].concat())
         };
         let first = batch_of(&reads);
         rng.shuffle(&mut reads);

@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 use thresh_exchange::{Inputs, SharedTasks, Task, TaskKind, Team};
 use thresh_pool::{Pool, Priority, Reservation, Spill, SpillCell};
 use thresh_reads::Batch;
-use thresh_shuffle::RecordBuckets;
+use thresh_shuffle::{RecordBuckets, Word};
 
-use super::{Regrouped, bucket};
+use super::Regrouped;
+use super::bucket::{PADDING_WORDS, sort};
 use crate::context::{Context, Node};
 use crate::reads::BatchStore;
 
@@ -76,11 +77,12 @@ impl Kept {
         match &*form {
             Form::Sorted(cell) => return Ok(cell.read()?.0.clone()),
             Form::Unsorted(buckets, at) => {
-                words.reserve_exact(buckets.words_in(*at));
+                words.reserve_exact(buckets.words_in(*at) + PADDING_WORDS);
                 buckets.scan(*at, |more| words.extend_from_slice(more))?;
             }
         }
-        let batch = bucket::sort(&words);
+        words.extend([Word::default(); PADDING_WORDS]);
+        let batch = sort(&words);
         if !pool.is_short() {
             *form = Form::sorted(&batch, pool)?;
         }

@@ -1,5 +1,7 @@
 //! Collects the records of one batch by group of shards, and packs the groups of each destination into a [`message`].
 
+use thresh_dna::prefetch;
+
 use super::routes::Routes;
 use crate::differences::code_neighbours;
 use crate::layout::wire_bytes;
@@ -69,8 +71,11 @@ impl<const W: usize> Buffers<W> {
     /// The message for a destination.
     pub fn message(&mut self, routes: &Routes, destination: usize) -> &[u8] {
         self.message.clear();
-        for (group, records) in self.groups[routes.groups_of_destination[destination].clone()].iter_mut().enumerate() {
+        for (group, at) in routes.groups_of_destination[destination].clone().enumerate() {
+            let next = self.groups.get(at + 1).map_or(std::ptr::null(), Vec::as_ptr);
+            let records = &mut self.groups[at];
             if self.is_coded && !records.is_empty() {
+                (0..8).for_each(|line| prefetch(next.wrapping_add(64 * line)));
                 self.code.clear();
                 records.extend_from_slice(&[0; SLACK]);
                 code_neighbours::<W>(RecordSlice { padded: records, k: self.k }, self.has_positions, &mut self.code);

@@ -1,6 +1,6 @@
 //! Codes the records of regrouped reads. Those of one place already follow one another, so nothing has to be sorted or looked up.
 
-use thresh_dna::Instructions;
+use thresh_dna::{Instructions, prefetch};
 
 use super::{MOST_BYTES_OF_COPIES, MOST_CHANGES, MOST_COPY_BYTES, Match, begin_copies, end_copies, ones};
 use crate::record::{Record, RecordSlice};
@@ -10,6 +10,8 @@ use crate::weight::Weight;
 const MOST_RECORDS: usize = u64::BITS as usize;
 /// After so many comparisons in vain for each of those, the rest are left as they are. They are then of many copies of a repeat.
 const MISSES_PER_RECORD: usize = 4;
+/// How far ahead the records are fetched from memory. Those of one shard take only a few times as much.
+const FETCHED_AHEAD: usize = 512;
 /// The copies of most models fit in so many bytes. Moving those costs far less than moving the right number.
 const FEW_BYTES: usize = 32;
 
@@ -55,6 +57,7 @@ impl Run {
             self.offsets[len % MOST_RECORDS] = offset + skipped;
             self.kmers[len % MOST_RECORDS] = (entry.header.kmers() * MOST_RECORDS + len) as u16;
             (len, offset) = (len + 1, entry.end);
+            prefetch(records.padded.as_ptr().wrapping_add(offset + FETCHED_AHEAD));
             entry = records.entry(offset + skipped);
             let is_same_shard = position.is_none_or(|it| it == records.padded[offset]);
             if !((entry.header.partition() == partition)
