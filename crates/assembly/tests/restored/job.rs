@@ -23,6 +23,7 @@ pub struct Job {
     batches: Vec<Batch>,
     lanes: Vec<Lane>,
     summary: Summary,
+    regroups: bool,
 }
 
 /// What a team has left.
@@ -39,7 +40,12 @@ impl Job {
             batches: Vec::new(),
             lanes: Vec::new(),
             summary: Summary::default(),
+            regroups: false,
         }
+    }
+
+    pub fn regrouping(self) -> Self {
+        Self { regroups: true, ..self }
     }
 
     pub fn with_lane(mut self, given_as: GivenAs, batches: Vec<Batch>) -> Self {
@@ -66,7 +72,7 @@ impl Job {
     }
 
     fn run(&self, team: &Team, saves: &Saves, memory: &Memory) -> Result<Vec<Vec<u8>>> {
-        let (Self { options, batches, lanes, summary }, nodes) = (self, team.size());
+        let (Self { options, batches, lanes, summary, regroups }, nodes) = (self, team.size());
         let share = (team.rank()..batches.len()).step_by(nodes).collect();
         let workload = Workload { bases: summary.bases, nodes, threads: 1, ..Workload::default() };
         let given = Context {
@@ -88,7 +94,7 @@ impl Job {
             node: Node { ids: &Vec::from_iter(0..nodes), spans_hosts: true, memory: 2 << 30, workload },
             tuning: Tuning {
                 group_shards: None,
-                regroups: false,
+                regroups: *regroups,
                 balance_from_batches: batches.len() + 1,
                 follows_another_team: true,
                 is_under_churn: true,

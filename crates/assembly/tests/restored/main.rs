@@ -63,6 +63,16 @@ fn pairs_with_piles_and_long_reads() {
     );
 }
 
+/// The answers to the marks of a regrouped batch are saved, and must fit that batch when it is made again.
+#[test]
+fn pairs_with_piles_of_regrouped_reads() {
+    let job = job_of_pairs(&sample(40.0).reads(), Options::DEFAULT);
+    let plain = job.attempt(&[Memory::default()], &[], TO_THE_END).results;
+    let job = job.regrouping();
+    assert!(job.attempt(&<[Memory; 3]>::default(), &[], TO_THE_END).results == plain);
+    goes_on_as_if_undisturbed(&job, 14);
+}
+
 #[test]
 fn thin_pairs() {
     goes_on_as_if_undisturbed(&job_of_pairs(&sample(13.0).reads(), Options::DEFAULT), 14);
