@@ -16,3 +16,79 @@ A trial had sent whole pairs to the owner of their least 25-mer, and had run all
 | All | 0.89 | 0.66 | 0.69 |
 
 The bytes are nearly the same. But single reads need no coder for the recruits, and only the piles and the scatter see the new batches. So lanes, mate pairs, letters other than ACGT, the memos of the pairs and their shared scans stay as they are.
+
+## The design
+
+It is in [`assembly/src/regroup`](../crates/assembly/src/regroup/mod.rs), behind `--regroup`.
+
+- **The locus** is the 31-mer whose middle 7-mer has the least hash. The vectors that find the marks find it in one pass of 128 places. A read travels with that place, in one byte, so the receiver does not search again.
+- **The new batches are pure functions of the reads,** down to the order of their bytes. The levels of marks and the notes of the sieve go by that order, and outlive a team. So a lost batch is simply made again, and needs no copy. The ring's copies of the saved batches are as before.
+- **The sender codes each shard's records in the order in which they were cut.** Those of one place are then neighbours, so [the coder](../crates/table/src/differences/neighbours.rs) has no table and no sort. Equal records become one with a weight. The bins keep the code until they count.
+- **The hop begins while the last files are read,** in place of the early scatter. It needs no guess of k.
+- **A faster node can take a new batch over,** in the first pass for marks and in the scatter. It is sent the batch, and keeps it.
+
+## What each change gains
+
+These are the bytes of the scatter for each base of `plant` at 20 Mb and 40x, with k=83 and the plan for 32 nodes. Without regrouping they are 0.579.
+
+| Change | Scatter | Reads that lose their neighbours |
+|---|---|---|
+| A 21-mer. If four reads of a batch share it, they stay together as that batch's | 0.257 | 27% |
+| The same from 8, and from 32 reads | 0.220, 0.192 | 16%, 7% |
+| The same without any such rule. The largest of 213 batches is then twice the mean | 0.177 | 0% |
+| A 31-mer, from four reads, and without the rule | 0.226, 0.178 | 17%, 0% |
+| Long super-k-mers are chopped from their foreign end, and what is left of them is coded too. Without the rule | 0.171 | 0% |
+| **A frequent 31-mer is first lengthened by 32 bases on the read's longer side** | **0.183** | **4%** |
+
+Of those 0.183, records that have copies take 0.069, and the copies 0.033. The other 0.08 are records that are like no neighbour. Inbred `plant` at 13x and k=59 falls from 0.705 to 0.249.
+
+**A wrong guess.** I expected only satellites to be frequent in a batch. A quarter of all reads were, mostly transposons by the look of the recipe, and those cost more than without regrouping. The lengthened word tells their copies apart.
+
+**Another.** A shorter word is hit by fewer errors, and so should part fewer reads from their neighbours. From 31 to 21 bases that gained 0.001.
+
+## Hard cases
+
+Each is 10 Mb at 40x on 16 nodes, in single runs. The contigs were the same with and without. The last two columns are the busiest node over the mean.
+
+| Sample | k | Piles and scatter, plain | With the hop | Receiver of the hop | Owner of shards: plain, regrouped |
+|---|---|---|---|---|---|
+| `skew` | 99 | 0.46 | 0.40 | 1.07 | 1.09, 1.13 |
+| `hot` | 103 | 0.53 | 0.53 | 1.06 | 1.24, 1.11 |
+| `sorted` | 105 | 0.44 | 0.47 | 1.03 | 1.02, 1.03 |
+
+**From about k=100 on it saves nothing,** since a read then has only two records. It also gains nothing on sorted reads, whose marks already come in runs, and should lose on reads so thin that few overlap.
+So it cannot simply be turned on between hosts: the rule would need k, which the early hop does not know.
+
+The inbred at 50 Mb on 4 nodes in `--memory 520M` spilled 0.43 bytes a base instead of 0.75, and its largest node took 115 MiB instead of 117.
+
+A locus that is just too rare to be frequent puts about 1.4 reads of every batch into one bucket. For 16 Gb at 40x that is ten usual batches (calculated). Such a batch reserves its working memory from the pool, but is not divided. No test is large enough to have one.
+
+## On 64 hosts: a tie
+
+This is `plant` at 4,267 Mb and 40x, on calm hosts of 4 cores. The build is `9d3bc7ae`, whose hop came after the reading, and whose new batches could not move. The contigs were the same.
+
+| | Plain | Regrouped |
+|---|---|---|
+| Seconds | 46.7, 49.8 | 48.6, 50.1 |
+| Bytes a base | 1.83 | 1.57 |
+| CPU seconds of the mean host, thresh's and the tunnel's: the early scatter with its guess, or the hop | 3.6 + 2.0 | 5.1 + 3.6 |
+| Piles, with the sorting of the new batches | 5.3 + 1.9 | 7.1 + 1.2 |
+| Scatter and count | 17.9 + 7.2 | 18.1 + 4.0 |
+
+So it saved 2.3 s of the tunnel, and took 3.5 s more of thresh's own. The hosts were also idle for 2.7 s while the last one read, which the hop now fills.
+**I had put the sort at 0.3 CPU seconds a Gbase. By the difference in the first step of the piles, it took about 1.2.** It has since become a radix sort that copies in blocks.
+
+## What was not built
+
+| Design | Gain, estimated | Why not |
+|---|---|---|
+| The hop as the second copy, with parity | 0.24 bytes, and no CPU time is added | See below |
+| Each read goes to the owner of its least minimizer's shard, so that one record of three stays there | 0.05 bytes | The hop would need the plan, and so could not begin during the reading |
+| The counter adds exact copies to their model's k-mers, without looking them up | 0.4 CPU seconds a Gbase | Every fallback of the counter reads plain records |
+| Models that are the union of their copies | 0.01 bytes at k=83, and more above k=100 | There the records of many reads share no end. It needs the minimizer's place, which the scan does not keep |
+| A consensus for each group, of which only the reads with errors are cut | 0.3 CPU seconds a Gbase | Two reads in five differ from it |
+| One question to the index for overlapping reads | Under 0.05 bytes | The answer would differ where two fingerprints collide, and so would the contigs |
+
+**The second copy is what stands in the way.** Each read still crosses the network twice before it is counted. The messages of a hop are 63 stripes of each batch, on 63 other hosts. Their parity takes 0.004 bytes a base, and with
+two copies of that no two hosts take a read with them, where 6% of the pairs now do. The hop would then replace the ring, and regrouping would save 0.45 bytes instead of 0.2. But stripes must carry the reads as given and their order, and be synced. A lost batch must be
+gathered from all hosts, any three hosts would lose reads, and no partner could take over a scan of the pairs. That is a new format of saved reads.
