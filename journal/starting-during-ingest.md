@@ -73,4 +73,10 @@ With 16,000 files on three nodes, ingest fell from 49 s to 6, in single runs on 
 ## All reads on one host
 
 That host inflates everything, and sends 0.25 bytes a base. To lend its gzip to the others would spare it nine tenths of the CPU time, but take 0.57 bytes a base.
-At the traced hosts' 300 MB/s that is 0.5 Gbases a second, where their four cores read 0.7. So it would pay only for a host with few cores and a fast link, and was not built.
+At the traced hosts' 300 MB/s that is 0.5 Gbases a second, where their four cores read 0.7. So it pays only for a host with few cores and a fast link.
+
+It has since been [built](../crates/slices/src/lending.rs), and the team measures which is the case. It begins by lending, and stops for good once the time of the sending has exceeded what
+the seeing hosts would have needed alone. A wrong beginning costs two supersteps. Reading ranges from afar was the other option, but a reader needs several round trips to find the ends of its slice.
+
+Eight hosts of 0.15 cores had eight lanes of 60 Mb on the first, on a busy machine with no limit on the links. Ingest took 29 s for 79, and the job 132 s for 180, with the same contigs.
+Those are single runs, the later one before the team could stop lending. It has not run on real hosts. Other codecs and uncompressed files are read where they lie.

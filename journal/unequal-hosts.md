@@ -82,4 +82,5 @@ With those two changes, single runs on a busy machine gave 1.86 for the moving s
   in recruiting, that and sending its placements cannot take under about twice the calm time. Fresher shares do not help: they would be right for about a second, and wrong for the rest of their phase.
 - **A small first host** writes and reads back all results, unless `--parts` is given. That is 1 to 2 s of the 5 to 10 that it adds. The sample's buckets are still dealt evenly.
 - **A host that is slow throughout** still read its own lane here, which took 27 to 29 s for 7 to 10.
-- **All reads on one host.** Nothing has been built. The others could inflate its files if they could read ranges of them from afar, which reading from URLs needs too.
+- **All reads on one host.** Its gzip is now [lent to the others](starting-during-ingest.md#all-reads-on-one-host), as far as its link allows.
+- **Starting.** A small host took 1.6 s longer than the others to estimate the room for its reads, from up to 32 lanes. It now opens two of each kind.

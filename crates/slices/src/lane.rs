@@ -41,6 +41,8 @@ pub(crate) struct CompleteBatch {
 pub(crate) struct LaneState<'a> {
     pub task: &'a Task<'a>,
     pub files: Vec<FileState>,
+    /// The ranks that read its slices, in order: those of its task, unless these [lend](crate::lending) them.
+    pub readers: Vec<usize>,
     /// It is `None` while the lane is being read.
     pub outcome: Option<Outcome>,
     /// The first record that is known to have another name than its mate, or `u64::MAX`.
@@ -54,7 +56,8 @@ pub(crate) struct LaneState<'a> {
 impl<'a> LaneState<'a> {
     pub fn new(task: &'a Task<'a>, files: Vec<FileState>) -> Self {
         let next_ordinal = files[0].position.parsed_to.div_ceil(task.batch_span());
-        Self { task, files, outcome: None, first_wrong_name: u64::MAX, next_ordinal, starts: VecDeque::new() }
+        let readers = task.readers.clone();
+        Self { task, files, readers, outcome: None, first_wrong_name: u64::MAX, next_ordinal, starts: VecDeque::new() }
     }
 
     pub fn is_active(&self) -> bool {

@@ -5,6 +5,7 @@
 //! synchronous parallel model. In each superstep:
 //!
 //! 1. Every thread that can see a file gets a *slice*, a range of its bytes (`plan`). Those of a slow node are shorter (`pace`).
+//!    If few nodes see the files, they send slices to the others (`lending`).
 //! 2. Gzip slices are inflated without the text before them. A prefix scan over the team then gives each one that text
 //!    and its own place in the whole. Slices of bzip2, xz and zstd have whole frames, and go the same way.
 //! 3. Each slice is parsed into chunks of packed reads. All nodes learn how many records every slice has, so all can
@@ -31,6 +32,7 @@
 mod alignments;
 mod batches;
 mod lane;
+mod lending;
 mod pace;
 mod plan;
 mod resume;

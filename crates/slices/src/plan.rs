@@ -51,13 +51,13 @@ pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], paces: &Paces, un
     waiting.sort_by_key(|&(left, index)| (Reverse(left), index));
     let mut visible_text = vec![0; threads.len()];
     for &(left, index) in &waiting {
-        lanes[index].task.readers.iter().for_each(|&rank| visible_text[rank] += left);
+        lanes[index].readers.iter().for_each(|&rank| visible_text[rank] += left);
     }
 
     let (mut free, mut slices) = (threads.to_vec(), Vec::new());
     for (left, index) in waiting {
         let lane = &mut lanes[index];
-        let (readers, files) = (&lane.task.readers, lane.files.len());
+        let (readers, files) = (&lane.readers, lane.files.len());
         let free_threads: usize = readers.iter().map(|&rank| free[rank]).sum();
         if free_threads < files.min(readers.iter().map(|&rank| threads[rank]).sum()) {
             continue;

@@ -1,6 +1,7 @@
 //! One node's part in the supersteps that the crate's documentation describes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::batches::{NumberedChunk, Refusal, choose_owners, overlapping};
 use crate::lane::{CompleteBatch, FileState, LaneState};
+use crate::lending::{self, Lending, Lent, lender};
 use crate::pace::Paces;
 use crate::plan::{Slice, plan};
 use crate::resume::{AccessPoint, AccessPoints};
@@ -48,6 +50,7 @@ pub(crate) struct Reading<'a> {
     /// The threads of each rank.
     threads: Vec<usize>,
     paces: Paces,
+    lending: Option<Lending>,
     units: Units,
     readers: Vec<SliceReader>,
     /// The ranks that save batches, each with the number of reads that it has been given so far.
@@ -105,7 +108,9 @@ impl<'a> Reading<'a> {
         let text_bytes: u64 = lanes.iter().flat_map(|lane| &lane.files).map(FileState::text_left).sum();
         let batch_bytes = tasks.iter().map(|task| task.batch_bytes).min().unwrap_or(1);
         let units = Units::new(text_bytes / threads.iter().sum::<usize>() as u64, memory_per_thread, batch_bytes);
-        let saved = savers(team, node).into_iter().map(|rank| (rank, 0)).collect();
+        let savers = savers(team, node);
+        let lending = Lending::begin(&mut lanes, &threads, &savers);
+        let saved = savers.into_iter().map(|rank| (rank, 0)).collect();
         let (saver, (carry_holders, readers)) = (Saver::new(team, tasks, node), Default::default());
         Ok(Self {
             team,
@@ -116,6 +121,7 @@ impl<'a> Reading<'a> {
             inputs,
             carry_holders,
             paces: Paces::new(threads.len()),
+            lending,
             threads,
             units,
             readers,
@@ -132,10 +138,12 @@ impl<'a> Reading<'a> {
             // Planning a superstep ahead lets its bytes be fetched from a slow disk or a file server meanwhile.
             let next = plan(&mut self.lanes, &self.threads, &self.paces, self.units.take_bytes());
             self.prefetch(&next)?;
+            let lending_began = Instant::now();
+            let loans = self.lend(&slices)?;
             let (began, waited) = (Instant::now(), self.team.time_at_barriers());
-            let parsed = self.read_own(&slices)?;
+            let parsed = self.read_own(&slices, loans)?;
             let busy = began.elapsed().saturating_sub(self.team.time_at_barriers() - waited);
-            let batches = self.add_up(&slices, parsed, busy)?;
+            let batches = self.add_up(&slices, parsed, [began - lending_began, busy])?;
             let chunks = self.exchange(&batches, &next)?;
             self.saver.enqueue(batches, chunks);
             slices = next;
@@ -164,29 +172,56 @@ impl<'a> Reading<'a> {
 
     /// Uncompressed files are left out, because they are read past the page cache where that is faster.
     fn prefetch(&self, slices: &[Slice]) -> Result<()> {
-        for slice in self.own(slices).into_iter().filter(|slice| self.is_compressed(slice)) {
+        let is_read_here = |slice: &&Slice| lender(&self.lanes, slice).unwrap_or(slice.rank) == self.team.rank();
+        for slice in slices.iter().filter(is_read_here).filter(|slice| self.is_compressed(slice)) {
             self.input(slice)?.prefetch(slice.range.clone());
         }
         Ok(())
     }
 
+    fn unreadable(&self, slice: &Slice, error: io::Error) -> Interrupted {
+        let error = InputError { file: self.path(slice).to_owned(), cause: Cause::Unreadable(error) };
+        self.node.interrupt(slice.lane, error, slice.range.clone())
+    }
+
+    /// Gives what has been lent to this node for each of its slices. It saves its batches while it waits.
+    fn lend(&self, slices: &[Slice]) -> Result<Vec<Option<Lent>>> {
+        let (team, mut loans) = (self.team, BTreeMap::new());
+        if slices.iter().any(|slice| lender(&self.lanes, slice).is_some()) {
+            let own =
+                Vec::from_iter((0..slices.len()).filter(|&it| lender(&self.lanes, &slices[it]) == Some(team.rank())));
+            loans = lending::receive(team.exchange(|post| {
+                let lend = |reader: &mut SliceReader, at: usize| {
+                    let slice = &slices[own[at]];
+                    let lent = reader.lend(&*self.input(slice)?, slice.range.clone());
+                    let lent = lent.map_err(|error| self.unreadable(slice, error))?;
+                    self.node.ensure_unmodified(slice.lane)?;
+                    self.node.note_progress();
+                    lending::send(post, (own[at], slice), lent)
+                };
+                team.for_each(own.len(), SliceReader::default, lend)?;
+                post.end();
+                self.saver.map_and_save(Vec::<()>::new(), Ok).map(drop)
+            })?)?;
+        }
+        Ok((0..slices.len()).filter(|&it| slices[it].rank == team.rank()).map(|it| loans.remove(&it)).collect())
+    }
+
     /// Inflates and parses this node's slices, and saves the batches of the superstep before in between.
-    fn read_own(&mut self, slices: &[Slice]) -> Result<Vec<Parsed>> {
+    fn read_own(&mut self, slices: &[Slice], loans: Vec<Option<Lent>>) -> Result<Vec<Parsed>> {
         let (own, mut readers) = (self.own(slices), std::mem::take(&mut self.readers));
         readers.resize_with(readers.len().max(own.len()), SliceReader::default);
         if own.is_empty() {
             self.saver.save_all()?;
         }
-        let unreadable = |slice: &Slice, error| {
-            let error = InputError { file: self.path(slice).to_owned(), cause: Cause::Unreadable(error) };
-            self.node.interrupt(slice.lane, error, slice.range.clone())
-        };
-
-        let to_inflate = own.iter().zip(&mut readers).filter(|(slice, _)| self.is_compressed(slice));
-        let inflate = |(&slice, reader): (&&Slice, &mut SliceReader)| {
+        let to_inflate = own.iter().zip(&mut readers).zip(loans).filter(|((slice, _), _)| self.is_compressed(slice));
+        let inflate = |((&slice, reader), loan): ((&&Slice, &mut SliceReader), Option<Lent>)| {
             let before = self.local[slice.lane][slice.file].carry.as_ref().filter(|_| slice.is_first);
+            if let Some((loan, body)) = loan {
+                return Ok(reader.inflate_lent(loan, body, before));
+            }
             let carry = reader.inflate(&*self.input(slice)?, slice.range.clone(), before);
-            carry.map_err(|error| unreadable(slice, error))
+            carry.map_err(|error| self.unreadable(slice, error))
         };
         let scan = |carries| self.scan(slices, carries);
         let (befores, afters) = self.saver.map_and_step(to_inflate.collect(), inflate, scan)?;
@@ -195,12 +230,18 @@ impl<'a> Reading<'a> {
         let parsed = self.saver.map_and_save(to_parse.collect(), |((&slice, reader), before)| {
             let packing = self.lanes[slice.lane].packing(slice.file);
             let outcome = match &before {
-                Ok(before) => reader.parse(&*self.input(slice)?, slice.range.clone(), before.as_ref(), packing),
+                Ok(Some(before)) => reader.parse_inflated(slice.range.end, before, packing),
+                Ok(None) => reader.parse(&*self.input(slice)?, slice.range.clone(), None, packing),
                 Err(failure) => Ok(Err(*failure)),
             };
             self.node.note_progress();
-            self.node.ensure_unmodified(slice.lane)?;
-            Ok(Parsed { before: before.ok().flatten(), outcome: outcome.map_err(|error| unreadable(slice, error))? })
+            if lender(&self.lanes, slice).is_none() {
+                self.node.ensure_unmodified(slice.lane)?;
+            }
+            Ok(Parsed {
+                before: before.ok().flatten(),
+                outcome: outcome.map_err(|error| self.unreadable(slice, error))?,
+            })
         })?;
         self.saver.save_all()?;
         self.readers = readers;
@@ -249,18 +290,29 @@ impl<'a> Reading<'a> {
     }
 
     /// Tells all nodes of all slices, and returns the missing batches that are now complete, with their owners.
-    fn add_up(&mut self, slices: &[Slice], parsed: Vec<Parsed>, busy: Duration) -> Result<Vec<CompleteBatch>> {
+    fn add_up(
+        &mut self,
+        slices: &[Slice],
+        parsed: Vec<Parsed>,
+        [lend, busy]: [Duration; 2],
+    ) -> Result<Vec<CompleteBatch>> {
         let summary =
             |parsed: &Parsed| parsed.outcome.as_ref().map(|(summary, _)| summary.clone()).map_err(|&failure| failure);
         let own = (
             parsed.iter().map(summary).collect::<Vec<_>>(),
             self.saver.take_refusals(),
-            (!parsed.is_empty()).then_some(busy),
+            ((!parsed.is_empty()).then_some(busy), self.lending.as_ref().map(|_| lend)),
         );
-        let (summaries, refusals, busy): (Vec<_>, Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().collect();
+        let (summaries, refusals, times): (Vec<_>, Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().collect();
+        let (busy, lends): (Vec<_>, Vec<_>) = times.into_iter().unzip();
         // The time that smaller slices take says nothing of a node.
         if !self.units.are_tiny() {
             self.paces.adjust(&busy);
+            // A node that was early has also waited for the others.
+            let lend = lends.into_iter().flatten().min().unwrap_or_default();
+            if self.lending.take_if(|it| !it.pays_after(lend, &busy, &self.threads)).is_some() {
+                self.lanes.iter_mut().for_each(|lane| lane.readers.clone_from(&lane.task.readers));
+            }
         }
         self.apply_refusals(refusals.concat());
 

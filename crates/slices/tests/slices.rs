@@ -86,6 +86,7 @@ struct Recorder<'a> {
     held: &'a Batches,
     saved: Mutex<Batches>,
     slices: &'a AtomicU64,
+    own_progress: &'a AtomicU64,
     dies_after_slices: u64,
     supplier: Option<usize>,
 }
@@ -103,6 +104,10 @@ impl Node for Recorder<'_> {
         if self.slices.fetch_add(1, Relaxed) < self.dies_after_slices { Ok(()) } else { Err(Interrupted::Dissolved) }
     }
 
+    fn note_progress(&self) {
+        self.own_progress.fetch_add(1, Relaxed);
+    }
+
     fn ensure_same(&self, lane: usize, ordinal: u64, batch: &Batch) -> Result<()> {
         if self.held[&(lane, ordinal)] == *batch { Ok(()) } else { Err(Interrupted::Dissolved) }
     }
@@ -117,6 +122,7 @@ struct Run {
     /// It is `None` if the team was interrupted.
     outcomes: Option<Vec<Outcome>>,
     saved_by_rank: Vec<Batches>,
+    progress_by_rank: Vec<u64>,
     slices: u64,
 }
 
@@ -188,11 +194,12 @@ impl Job {
             })
             .collect();
         let (slices, interrupters) = (AtomicU64::new(0), Mutex::new(Vec::new()));
+        let progress = Vec::from_iter((0..self.nodes).map(|_| AtomicU64::new(0)));
         let results = Team::run_in_memory(self.nodes, self.threads, |team| {
             interrupters.lock().push(team.interrupter());
             team.all_gather(()).ok();
-            let node =
-                Recorder { supplier: self.supplier, held, saved: Mutex::default(), slices: &slices, dies_after_slices };
+            let (supplier, own_progress, saved) = (self.supplier, &progress[team.rank()], Mutex::default());
+            let node = Recorder { supplier, held, saved, slices: &slices, own_progress, dies_after_slices };
             let outcomes =
                 thresh_slices::read(team, &tasks, 1 << 30, &mut self.access_points[team.rank()].lock(), &node);
             if outcomes.is_err() {
@@ -207,7 +214,8 @@ impl Job {
                 .flatten()
                 .all(|own| outcomes[0].as_ref().is_none_or(|first| format!("{own:?}") == format!("{first:?}")))
         );
-        Run { outcomes: outcomes.swap_remove(0), saved_by_rank, slices: slices.into_inner() }
+        let progress_by_rank = progress.into_iter().map(AtomicU64::into_inner).collect();
+        Run { outcomes: outcomes.swap_remove(0), saved_by_rank, progress_by_rank, slices: slices.into_inner() }
     }
 }
 
@@ -242,6 +250,27 @@ fn the_batches_are_those_of_one_reader_and_are_saved_evenly() {
         let reads = |batches: &Batches| batches.values().map(Batch::read_count).sum::<u64>();
         let most = reads(&expected) / job.nodes as u64 + expected.values().map(Batch::read_count).max().unwrap();
         assert!(run.saved_by_rank.iter().all(|saved| reads(saved) <= most), "seed {seed}");
+    }
+}
+
+#[test]
+fn gzip_that_one_node_sees_is_parsed_by_all_but_a_supplier_also_after_a_fault() {
+    for seed in 0..20 {
+        let random = &mut Rng::with_seed(seed);
+        let contents = draw_texts(random, 4000).map(|text| gzip(random, &text));
+        let mut job = Job::new(random, vec![contents]);
+        (job.nodes, job.readers, job.supplier) = (5, vec![vec![random.usize(..4)]], Some(4));
+        job.access_points.resize_with(job.nodes, Mutex::default);
+        let (whole, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
+        assert!(whole.is_success() && whole.saved() == expected, "seed {seed}: {:?}", whole.outcomes);
+        let has_parsed = Vec::from_iter(whole.progress_by_rank.iter().map(|&slices| slices > 0));
+        assert_eq!(has_parsed, [true, true, true, true, false], "seed {seed}");
+
+        job.access_points.fill_with(Mutex::default);
+        let mut held = job.run(&Batches::new(), random.u64(..whole.slices)).saved();
+        let rest = job.run(&held, u64::MAX);
+        held.extend(rest.saved());
+        assert!(rest.is_success() && held == expected, "seed {seed}: {:?}", rest.outcomes);
     }
 }
 

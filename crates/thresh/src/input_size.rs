@@ -1,5 +1,6 @@
 //! Estimates the size of an input file in bases, k-mers and packed bytes, from a sample at its start.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -10,7 +11,7 @@ use thresh_cluster::{Declared, SourceKind};
 use thresh_reads::{Batch, Input, InputError};
 
 const SAMPLE_BYTES: u64 = 1 << 20;
-const SAMPLED_LANES: usize = 32;
+const SAMPLED_LANES: usize = 2;
 /// What a record of Illumina's FASTQ has besides its bases and their qualities.
 const HEADER_BYTES: u64 = 70;
 
@@ -25,17 +26,26 @@ pub struct InputSize {
     may_be_sorted: bool,
 }
 
-/// Estimates the bytes of packed batches for each byte of these inputs' files, from some of them. A file that cannot be
-/// read counts for nothing, and is reported when the job reads it.
+/// Estimates the bytes of packed batches for each byte of these inputs' files. The whole job waits for that, so it opens only
+/// a few of those whose names end alike. A file that cannot be read counts for nothing, and is reported when the job reads it.
 pub fn packed_per_byte(inputs: &[Declared]) -> f64 {
-    let files = inputs.iter().filter_map(|input| match input.kind {
-        SourceKind::File(facts) => Some((input.files(), facts.size)),
-        _ => None,
-    });
-    let sampled = Vec::from_iter(files.step_by(inputs.len() / SAMPLED_LANES + 1));
+    let mut by_endings = BTreeMap::<Vec<&str>, Vec<_>>::new();
+    for input in inputs {
+        if let SourceKind::File(facts) = input.kind {
+            let endings = input.name.rsplit('.').take(2).filter(|it| it.chars().all(char::is_alphabetic));
+            by_endings.entry(endings.collect()).or_default().push((input, facts.size));
+        }
+    }
     let packed = |path: &str| InputSize::of(Path::new(path)).map_or(0, |it| it.packed_bytes());
-    let packed: u64 = sampled.par_iter().map(|(lane, _)| lane.files().map(|path| packed(path)).sum::<u64>()).sum();
-    packed as f64 / sampled.iter().map(|(_, size)| size).sum::<u64>().max(1) as f64
+    let packed_and_size = |lanes: Vec<(&Declared, u64)>| {
+        let sampled = lanes.par_iter().step_by(lanes.len().div_ceil(SAMPLED_LANES));
+        let packed: u64 =
+            sampled.clone().map(|(lane, _)| lane.files().files().map(|path| packed(path)).sum::<u64>()).sum();
+        let size: u64 = lanes.iter().map(|(_, size)| size).sum();
+        (packed as f64 * size as f64 / sampled.map(|(_, size)| size).sum::<u64>().max(1) as f64, size)
+    };
+    let (packed, sizes): (Vec<f64>, Vec<u64>) = by_endings.into_par_iter().map(|(_, it)| packed_and_size(it)).unzip();
+    packed.iter().sum::<f64>() / sizes.iter().sum::<u64>().max(1) as f64
 }
 
 /// Estimates the room on a disk that one copy of the batches of an input's files takes.

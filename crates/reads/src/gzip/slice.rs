@@ -168,6 +168,16 @@ impl Slicer {
         Ok(())
     }
 
+    /// The loaded slice but for its first byte, with what replaces that, and whether it ends the file.
+    pub fn loaded(&self) -> (&[u8], (Vec<u8>, bool)) {
+        (&self.compressed[self.body_start..], (self.lead_in.clone(), self.ends_file))
+    }
+
+    /// Takes what another slicer has [loaded](Self::loaded).
+    pub fn take_loaded(&mut self, body: Vec<u8>, (lead_in, ends_file): (Vec<u8>, bool)) {
+        (self.compressed, self.body_start, self.lead_in, self.ends_file) = (body, 0, lead_in, ends_file);
+    }
+
     /// Inflates the loaded slice into `piece`: once if its history is known, and otherwise twice. In the second case
     /// the piece's text is wrong until [`History::fill_in`] has corrected it.
     pub fn inflate(&mut self, known: Option<&History>, piece: &mut Piece) -> Result<(), Failure> {

@@ -13,6 +13,7 @@
 
 mod carry;
 mod inflated;
+mod loan;
 mod position;
 
 use std::io::{self, ErrorKind};
@@ -20,6 +21,7 @@ use std::ops::Range;
 
 pub use self::carry::Carry;
 use self::inflated::InflatedText;
+pub use self::loan::Loan;
 use self::position::Names;
 pub use self::position::{Position, SliceFailure, SliceSummary};
 use crate::batch::Batch;
@@ -31,7 +33,7 @@ use crate::gzip::history::HISTORY_BYTES;
 use crate::gzip::slice::{BEYOND_SLICE_BYTES, Failure, Limits, Piece, Slicer};
 use crate::input::{Input, Scratch};
 use crate::names::{Template, name_in};
-use crate::parse::{Limit, Parser};
+use crate::parse::{Format, Limit, Parser};
 use crate::window::{Text, Window};
 
 /// Real compressors start a block at least every few hundred kilobytes, and slices are sized for 32 MiB of text or less.
@@ -68,6 +70,8 @@ pub struct SliceReader {
     scratch: Scratch,
     slicer: Option<Slicer>,
     piece: Piece,
+    /// The size and the format of the file whose slice has last been inflated.
+    inflated_from: Option<(u64, Format)>,
 }
 
 impl Input {
@@ -100,16 +104,13 @@ impl SliceReader {
             true => slicer.load(input.object(), range).and_then(|()| slicer.inflate(history.as_ref(), &mut self.piece)),
             false => slicer.decode_frames(input, range, history.as_ref(), &mut self.piece),
         };
-        match decoded {
-            Ok(()) => {
-                let text_bytes = (self.piece.end() - HISTORY_BYTES) as u64;
-                Ok(Ok(Carry::new(before.map_or(0, Carry::text_bytes) + text_bytes, slicer.tails(&self.piece))))
-            }
-            // The reader that takes over reports a file that has shrunk.
-            Err(Failure::Unreadable(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
-            Err(Failure::CutOff) => Ok(Err(SliceFailure::CutOff)),
-            Err(_) => Ok(Err(SliceFailure::Unusual)),
-        }
+        self.inflated_from = Some((input.size(), input.format()));
+        Ok(sort_failure(decoded)?.map(|()| self.carry(before)))
+    }
+
+    fn carry(&self, before: Option<&Carry>) -> Carry {
+        let (slicer, text_bytes) = (self.slicer.as_ref().expect("it has inflated"), self.piece.end() - HISTORY_BYTES);
+        Carry::new(before.map_or(0, Carry::text_bytes) + text_bytes as u64, slicer.tails(&self.piece))
     }
 
     /// Packs the records of the slice for a range of a file's bytes. For a compressed file, the slice must just have been
@@ -121,35 +122,34 @@ impl SliceReader {
         before: Option<&Carry>,
         packing: Packing,
     ) -> SliceResult<(SliceSummary, Vec<Chunk>)> {
-        self.scratch.builder.clear();
-        let parsed = match before {
-            Some(before) => self.parse_inflated(input, range.end, before, packing),
-            None => {
-                let mut slice = Packer::new(range.end, range.end, range.clone(), packing);
-                let packed = input.parse_range(range, &mut self.scratch, |parser, builder| slice.pack(parser, builder));
-                packed.map(|()| Some(slice))
-            }
-        };
-        match parsed {
-            Ok(Some(Packer { summary, chunks, .. })) => Ok(Ok((summary, chunks))),
-            Err(Cause::Unreadable(error)) => Err(error),
-            Ok(None) | Err(_) => Ok(Err(SliceFailure::Unusual)),
+        if let Some(before) = before {
+            return self.parse_inflated(range.end, before, packing);
         }
+        self.scratch.builder.clear();
+        let mut slice = Packer::new(range.end, range.end, range.clone(), packing);
+        let packed = input.parse_range(range, &mut self.scratch, |parser, builder| slice.pack(parser, builder));
+        Packer::finish(packed.map(|()| Some(slice)))
     }
 
-    /// Returns `None` if the slice's last record may go on beyond its text.
-    fn parse_inflated(
+    /// The same for a compressed file, which this node need not see. The slice ends at this byte of it.
+    pub fn parse_inflated(
         &mut self,
-        input: &Input,
         end: u64,
         before: &Carry,
         packing: Packing,
-    ) -> Result<Option<Packer>, Cause> {
+    ) -> SliceResult<(SliceSummary, Vec<Chunk>)> {
+        self.scratch.builder.clear();
+        Packer::finish(self.pack_inflated(end, before, packing))
+    }
+
+    /// Returns `None` if the slice's last record may go on beyond its text.
+    fn pack_inflated(&mut self, end: u64, before: &Carry, packing: Packing) -> Result<Option<Packer>, Cause> {
         let (text_start, text_bytes) = (before.text_bytes(), self.piece.end() - HISTORY_BYTES);
         let text_end = text_start + text_bytes as u64;
         // Small batches get a small overlap, so that tests can have many slices in a small file.
         let overlap = packing.batch_span.clamp(1 << 10, HISTORY_BYTES as u64 / 2);
-        let is_last = end == input.size();
+        let (size, format) = self.inflated_from.expect("the slice has been inflated");
+        let is_last = end == size;
         let range =
             text_start.saturating_sub(overlap)..if is_last { text_end } else { text_end.saturating_sub(overlap) };
         let mut slice = Packer::new(end, text_end, range.clone(), packing);
@@ -163,9 +163,8 @@ impl SliceReader {
             } else if range.start == 0 {
                 Some(Parser::from_start(Window::new(&mut text, 0, buffer))?)
             } else {
-                let first =
-                    input.format().find_record(&mut Window::new(&mut text, range.start - 1, buffer), range.end)?;
-                first.map(|first| Parser::from_record(Window::new(&mut text, first, buffer), input.format()))
+                let first = format.find_record(&mut Window::new(&mut text, range.start - 1, buffer), range.end)?;
+                first.map(|first| Parser::from_record(Window::new(&mut text, first, buffer), format))
             };
             if let Some(mut parser) = parser {
                 slice.pack(&mut parser, &mut self.scratch.builder)?;
@@ -176,6 +175,17 @@ impl SliceReader {
             slice.summary.checksums = Some(text.finish(buffer));
             Ok(Some(slice))
         })
+    }
+}
+
+/// Tells this host's failures from those of the file.
+fn sort_failure<T>(result: Result<T, Failure>) -> SliceResult<T> {
+    match result {
+        Ok(done) => Ok(Ok(done)),
+        // The reader that takes over reports a file that has shrunk.
+        Err(Failure::Unreadable(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+        Err(Failure::CutOff) => Ok(Err(SliceFailure::CutOff)),
+        Err(_) => Ok(Err(SliceFailure::Unusual)),
     }
 }
 
@@ -203,6 +213,14 @@ impl Packer {
             names: None,
         };
         Self { range, packing, summary, chunks: Vec::new() }
+    }
+
+    fn finish(packed: Result<Option<Self>, Cause>) -> SliceResult<(SliceSummary, Vec<Chunk>)> {
+        match packed {
+            Ok(Some(Self { summary, chunks, .. })) => Ok(Ok((summary, chunks))),
+            Err(Cause::Unreadable(error)) => Err(error),
+            Ok(None) | Err(_) => Ok(Err(SliceFailure::Unusual)),
+        }
     }
 
     /// Packs the slice's records, given a parser at the first of them.
