@@ -82,3 +82,16 @@ The quiet ratios are 4.1 and 3.7. A faster job will raise them, since most of wh
 `SCHED_BATCH` alone saved 7% of the CPU time in one run. The busiest node receives 1.39 times the mean, no send buffer exceeded 5.4 MiB, and the largest node took 86 MiB.
 
 Starting takes 3 s and ending 3 more. On 196 nodes, most of the ending was the clearing of their folders. An exchange that is not light costs 0.13 s even if it is empty, and a light one 17 ms.
+
+## The leader's memory
+
+With the pairs' passes and the piles, the ratio had grown to 4.8, and node 0 to 108 to 118 MiB. It reached that at the start, as the leader: the task that answers a node's heartbeats
+was as large as the largest answer, a thousand times over. Each node also chose the rounds from the whole sample by itself, in 20 CPU seconds in all. Now the root alone does.
+
+| The same sample, in two rounds | Seconds on 8 nodes | On 1,000 | Ratio | The largest node |
+|---|---|---|---|---|
+| With a cold page cache | 7.2 | 26.9 | 3.8 | 94 MiB |
+| Again | 4.7 | 22.8 | 4.9 | 84 MiB |
+
+So the 96 MiB are met, and **the 3.5 is still missed**, by more as 8 nodes get faster. Starting takes 3.2 s and ending 3.4, which alone is 1.4 times the job on 8 nodes.
+The rest is the cost of each frame, spread over all steps. A first packet that the network delays, to a peer that has long been silent, has not been dealt with.

@@ -259,7 +259,8 @@ fn gzip_that_one_node_sees_is_parsed_by_all_but_a_supplier_also_after_a_fault() 
         let random = &mut Rng::with_seed(seed);
         let contents = draw_texts(random, 4000).map(|text| gzip(random, &text));
         let mut job = Job::new(random, vec![contents]);
-        (job.nodes, job.readers, job.supplier) = (5, vec![vec![random.usize(..4)]], Some(4));
+        // Fewer than three threads do not share a file.
+        (job.nodes, job.threads, job.readers, job.supplier) = (5, 2, vec![vec![random.usize(..4)]], Some(4));
         job.access_points.resize_with(job.nodes, Mutex::default);
         let (whole, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
         assert!(whole.is_success() && whole.saved() == expected, "seed {seed}: {:?}", whole.outcomes);
