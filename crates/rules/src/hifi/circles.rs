@@ -73,20 +73,30 @@ impl Linked<'_> {
         Some(found)
     }
 
-    /// The molecule that a deep unitig is of, if that is a circle.
-    fn molecule(&self, first: u32) -> Option<Vec<Strand>> {
+    /// The molecule that a deep unitig is of, if that is a circle. While the graph `has_bubbles`, no thin unitig is taken.
+    fn molecule(&self, first: u32, has_bubbles: bool) -> Option<Vec<Strand>> {
         let [depth, span] = self.sizes[first as usize];
-        let component = self.component(first, depth)?;
-        let is_genome = |it: u32| self.depth(it).is_some_and(|it| it < DEEP_PERCENT);
-        let touches_genome = |&number: &u32| is_genome(number) || self.neighbours(number).any(is_genome);
-        let is_apart = !component.iter().any(touches_genome) || depth >= LINKED_PERCENT && span >= LINKED_SPAN;
-        let is_small = component.iter().map(|&it| self.sizes[it as usize][1]).sum::<u128>() <= LONGEST;
+        let sum =
+            |all: &[u32], of: fn([u128; 2]) -> u128| all.iter().map(|&it| of(self.sizes[it as usize])).sum::<u128>();
         let is_own = |&it: &u32| self.depth(it).is_some_and(|it| 3 * it >= 2 * depth && 2 * it <= 3 * depth);
-        (is_apart && is_small)
-            .then(|| self.circle(&component, &Vec::from_iter(component.iter().copied().filter(is_own))))?
+        let circle = |all: Vec<u32>| {
+            let own = Vec::from_iter(all.iter().copied().filter(is_own));
+            (sum(&all, |[_, span]| span) <= LONGEST)
+                .then(|| self.circle(&all, &own).or_else(|| self.circle(&all, &[])))?
+        };
+        let is_genome = |it: u32| self.depth(it).is_some_and(|it| it < DEEP_PERCENT);
+        let is_apart = |all: &Vec<u32>| {
+            depth >= LINKED_PERCENT && span >= LINKED_SPAN || !all.iter().any(|&it| self.neighbours(it).any(is_genome))
+        };
+        // An error that recurs can make a part of it look thin.
+        let is_deep =
+            |all: &Vec<u32>| sum(all, |[depth, span]| depth * span) >= DEEP_PERCENT * sum(all, |[_, span]| span);
+        let of_deep = self.component(first, depth).filter(is_apart).and_then(circle);
+        of_deep.or_else(|| self.component(first, 0).filter(|all| !has_bubbles && is_deep(all)).and_then(circle))
     }
 
-    /// The shortest walk within some unitigs from the first back to it that has the `wanted` ones, and none more than twice.
+    /// The shortest walk within some unitigs from the first back to it that has the `wanted` ones. It has the first once, and no other
+    /// more than twice.
     fn circle(&self, component: &[u32], wanted: &[u32]) -> Option<Vec<Strand>> {
         let first = Strand::new(component[0], false);
         let mut walks = std::collections::VecDeque::from([vec![first]]);
@@ -96,7 +106,7 @@ impl Linked<'_> {
             for next in self.onward(walk[walk.len() - 1]) {
                 if next == first && wanted.iter().all(|&number| times(number) > 0) {
                     return Some(walk);
-                } else if component.contains(&next.read()) && times(next.read()) < 2 {
+                } else if component.contains(&next.read()) && times(next.read()) < 2 && next.read() != first.read() {
                     walks.push_back([&walk[..], &[next]].concat());
                 }
             }
@@ -107,7 +117,7 @@ impl Linked<'_> {
 
 impl Graph {
     /// Takes the organelles out of the graph. A stretch that they share with other sequence stays in it too.
-    pub(super) fn take_circles(&mut self) -> Vec<Draft> {
+    pub(super) fn take_circles(&mut self, has_bubbles: bool) -> Vec<Draft> {
         let unitigs = self.unitigs();
         let ends = |(number, path): (u32, &Vec<Vertex>)| {
             [(path[0], Strand::new(number, false)), (path[path.len() - 1].flipped(), Strand::new(number, true))]
@@ -121,7 +131,10 @@ impl Graph {
         deep.sort_by_key(|&it| Reverse(linked.sizes[it as usize][1]));
         let (mut circles, mut is_taken) = (Vec::new(), vec![false; unitigs.len()]);
         for first in deep {
-            let Some(circle) = (!is_taken[first as usize]).then(|| linked.molecule(first)).flatten() else { continue };
+            let Some(circle) = (!is_taken[first as usize]).then(|| linked.molecule(first, has_bubbles)).flatten()
+            else {
+                continue;
+            };
             circle.iter().for_each(|strand| is_taken[strand.read() as usize] = true);
             circles.push(self.draft(&Vec::from_iter(circle.into_iter().flat_map(|it| linked.path(it))), true));
         }

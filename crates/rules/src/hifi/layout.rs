@@ -104,9 +104,9 @@ impl Graph {
 
     fn drafts(&mut self, is_wanted: impl Fn(&Self, &[Vertex]) -> bool) -> Vec<Draft> {
         self.clean();
-        let mut drafts = self.take_circles();
+        let mut drafts = self.take_circles(true);
         self.simplify();
-        drafts.extend(self.take_circles());
+        drafts.extend(self.take_circles(false));
         let is_closed = |path: &[Vertex]| self.arcs(path[path.len() - 1]).len() == 1 && self.entries(path[0]) == 1;
         let kept = self.unitigs().into_iter().filter(|path| self.weight(path) >= LEAST_WEIGHT && is_wanted(self, path));
         drafts.extend(kept.map(|path| self.draft(&path, is_closed(&path))));

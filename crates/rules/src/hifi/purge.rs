@@ -148,10 +148,16 @@ pub fn purged(
     alleles.retain(|_| stated.haplotypes != Haplotypes::Keep);
     alleles.sort_unstable();
     let collapses = stated.haplotypes == Haplotypes::Collapse;
-    let mut runs = vec![Vec::new(); drafts.len()];
+    let (mut runs, mut is_variant) = (vec![Vec::new(); drafts.len()], vec![false; drafts.len()]);
     for alleles in alleles.chunk_by(|a, b| a.own.draft == b.own.draft) {
         let number = alleles[0].own.draft as usize;
         runs[number] = Run::all(alleles, drafts[number].span());
+        // An organelle is written once, though its recurring errors are as deep as the genome.
+        let is_in_circle = |it: &&Allele| {
+            drafts[it.other.site.draft as usize].is_circular && usize::from(it.shared_percent) >= NEAR_PERCENT
+        };
+        is_variant[number] =
+            5 * alleles.iter().filter(is_in_circle).count() as i64 * i64::from(SECTION) >= 4 * drafts[number].span();
     }
     let all = drafts.iter().map(Draft::span).sum::<i64>();
     // Close subgenomes look just like haplotypes, but make the genome as large as the drafts.
@@ -169,7 +175,7 @@ pub fn purged(
     let (full_depth, mut pieces) = (full_depth(&drafts), Pieces::default());
     // Two drafts that each have the reads of both haplotypes are two copies.
     let is_allele = |run: &Run| is_heterozygous && is_pair(run) && 3 * run.depth(&drafts) < 5 * haplotype_depth;
-    for (number, runs) in runs.iter_mut().enumerate().filter(|it| is_novel(it.0 as u32)) {
+    for (number, runs) in runs.iter_mut().enumerate().filter(|it| is_novel(it.0 as u32) && !is_variant[it.0]) {
         runs.retain(|run| is_allele(run) || run.is_thin(&drafts, full_depth));
         // Chance makes some duplications thin, and their flanks must stay.
         let is_nearly_all = 5 * runs.iter().map(Run::span).sum::<i64>() >= 4 * drafts[number].span();

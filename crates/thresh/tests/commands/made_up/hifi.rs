@@ -47,6 +47,16 @@ fn circles_of_other_depths_that_share_a_repeat_stay_apart() {
 }
 
 #[test]
+fn a_plastid_whose_recurring_errors_are_as_deep_as_the_genome_is_one_circle() {
+    let mut sample = Sample::new(8);
+    let (chromosome, repeat) = (sample.random(400_000), sample.random(15_000));
+    let plastid = [sample.random(60_000), repeat.clone(), sample.random(10_000), reverse_complement(&repeat)].concat();
+    let misread = sample.mutated(&plastid, 8000);
+    let run = sample.assemble_hifi(&[(&chromosome, 20)], &[(&plastid, 130), (&misread, 30)], "");
+    assert_eq!((sample.contig_lengths(), &run["hifi"]["circles"]), (vec![400_000, 100_000], &json!(1)));
+}
+
+#[test]
 fn three_close_subgenomes_stay_and_two_are_asked_about() {
     let mut sample = Sample::new(3);
     let ancestor = sample.random(200_000);
