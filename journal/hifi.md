@@ -94,11 +94,6 @@ With three times as many errors that recur, 800x still gives 8 contigs. At that 
 
 Thinning at first also ran in the round that finds the overlaps, and left arcs to reads that were gone. Random genomes of nested repeats found that panic after 163 tries.
 
-## Not done
+## What followed
 
-- With short reads beside them, the long reads still only join contigs, at any depth.
-- Alternates do not say where they belong, and `graph.gfa` has no links.
-- Nothing is saved after the second round of correction, so a late fault repeats a third of the job.
-- Homes and tiles are dealt equally, whatever a host's share.
-- Bases that fewer than three reads have voted on are not marked. A misjoin in ribosomal DNA left 74 wrong ones in 30 kb.
-- No real HiFi reads have been tried.
+[The next entry](hifi-right-contigs.md) mends misjoins, haplotypes and organelles, and has the first real reads. [Another](hifi-beside-short-reads.md) chooses between HiFi and short reads.
