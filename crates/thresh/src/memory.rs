@@ -30,9 +30,9 @@ const MEMORY_PER_WARMED_BYTE: u64 = 2;
 /// partly in use.
 const HUGE_PAGE_SLACK: u64 = 2;
 /// The nodes of one command send through memory if they are no more than so many, and if a byte in so many of a node's memory
-/// makes a ring of a useful size. A node has about thirty rings in use, its peers' included.
+/// makes a ring of a useful size. A node has about fifty rings, its peers' included.
 const MOST_SHARING_NODES: usize = 8;
-const MEMORY_PER_RING_BYTE: u64 = 1024;
+const MEMORY_PER_RING_BYTE: u64 = 2048;
 const RING_BYTES: (u64, u64) = (256 << 10, 1 << 20);
 /// The search for later windows ends after this long, since the other nodes are waiting.
 const TIME_FOR_WINDOWS: Duration = Duration::from_secs(2);

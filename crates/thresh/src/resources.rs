@@ -26,11 +26,14 @@ pub const NODES_FOR_A_STREAM: usize = 2;
 const MOST_DEFAULT_NODES: usize = 8;
 /// No more nodes are started by default than can each have this much memory.
 const LEAST_DEFAULT_NODE_MEMORY: u64 = 256 << 20;
+/// Beyond so many nodes, each must have twice as much. Smaller ones spill more, and spend their time on page faults.
+const MOST_SMALL_DEFAULT_NODES: usize = 4;
 
 /// The nodes that a command starts by default with so many threads and so much memory, if it may add a thread or two.
 pub fn default_nodes(threads: usize, memory: u64) -> usize {
     let usual = (threads / THREADS_PER_NODE).clamp(FEWEST_DEFAULT_NODES, MOST_DEFAULT_NODES);
-    usual.min((memory / LEAST_DEFAULT_NODE_MEMORY).max(1) as usize)
+    let small = (memory / LEAST_DEFAULT_NODE_MEMORY) as usize;
+    usual.min(small.clamp(1, MOST_SMALL_DEFAULT_NODES).max(small / 2))
 }
 
 /// What one command may use, and how many nodes share it.
@@ -179,5 +182,6 @@ mod tests {
             assert!(shares.len() >= threads.min(3));
         }
         assert_eq!([100 << 20, 1 << 30, 4 << 30].map(|memory| given(32, memory).default_nodes()), [1, 4, 8]);
+        assert_eq!([2 << 30, 3 << 30].map(|memory| given(32, memory).default_nodes()), [4, 6]);
     }
 }
