@@ -26,6 +26,7 @@ Presence falls whenever the links' threads take processors too. So it is only co
 - **Shared passes.** A request for tasks has the asker's presence. A node in a spell gives away nearly all of its batches, and asks in vain. In a pass that its receiving holds up, no partner
   ever got ahead of it: host 6 of the second run scanned three quarters of a share for the marks while all waited for it.
 - **The early scatter.** A node stops sending below a presence of a third, since its batches can be shared later.
+- **The root of a reduction** is not in a spell.
 
 Fast hosts get more only if that adds a tenth to the team's speed. And the scatter has no waves once over half of it has been sent early. In the first run they left the cores idle for 40% of 8.5 s, since
 each wave waits for the slowest sender, which cannot pass on what it holds.

@@ -102,6 +102,10 @@ impl Grid {
         Self { root: if rows == 1 { step % self.size } else { step % rows * self.columns }, ..self }
     }
 
+    pub(crate) fn root(&self) -> usize {
+        self.root
+    }
+
     pub(crate) fn is_relayed(&self) -> bool {
         self.is_relayed
     }

@@ -20,6 +20,11 @@ const LEAST_USUAL: f64 = 2.0 / 3.0;
 pub struct Presence(pub u8);
 
 impl Presence {
+    /// The median of some, if there are any.
+    pub fn median(all: &[Self]) -> Option<Self> {
+        (!all.is_empty()).then(|| *all.to_vec().select_nth_unstable(all.len() / 2).1)
+    }
+
     /// The speed that a node's threads are taken to have, if that of the `usual` ones is 1. In a spell it is the square of the ratio,
     /// since the host then also does less in the time that it has.
     pub fn pace_beside(self, usual: Self) -> f64 {

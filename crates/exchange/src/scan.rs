@@ -21,7 +21,7 @@ impl Team {
         T: Clone + Serialize + DeserializeOwned,
     {
         let step = self.begin_step()?;
-        let (grid, rank) = (self.grid().in_step(step), self.rank());
+        let (grid, rank) = (self.grid_in_step(step), self.rank());
         let send = |peer, values: &BTreeMap<K, T>| {
             self.send_value(peer, step, &postcard::to_stdvec(values).expect("values can be encoded"));
         };

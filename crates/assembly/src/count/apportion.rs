@@ -67,7 +67,7 @@ pub(super) fn within_presence(paces: Vec<f64>, presences: &[Presence], tolerance
 }
 
 fn usual(presences: &[Presence]) -> Presence {
-    Presence(median(presences.iter().map(|it| it.0.into()).collect()) as u8)
+    Presence::median(presences).expect("a team has members")
 }
 
 /// Lowers all paces from the `most` towards the `least`, until that costs the team some `fraction` of its speed.

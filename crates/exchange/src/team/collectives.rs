@@ -105,7 +105,7 @@ impl Team {
     fn open_exchange(&self, volume: Volume, sink: &Arc<dyn Sink>) -> Result<Post<'_>> {
         let (step, mut light) = (self.begin_step()?, None);
         if volume == Volume::Light {
-            light = Some(LightRouter::new(self.switch.grid.in_step(step), self.rank()).into());
+            light = Some(LightRouter::new(self.grid_in_step(step), self.rank()).into());
         } else {
             self.switch.open(step, sink.clone());
         }
@@ -120,7 +120,7 @@ impl Team {
         };
         let (step, mut router) = (post.step, router.into_inner());
         router.sums = post.sums.into_inner();
-        let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
+        let (grid, rank) = (self.grid_in_step(step), self.rank());
         let receive = |router: &mut LightRouter, peer| {
             let unpacked = router.unpack(peer, &self.receive_value(peer)?);
             unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed message".into() })
@@ -215,7 +215,7 @@ impl Team {
         finish: impl FnOnce(T) -> R,
     ) -> Result<R> {
         let step = self.begin_step()?;
-        let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
+        let (grid, rank) = (self.grid_in_step(step), self.rank());
         let value_of = |child| decode(child, &self.receive_value(child)?);
         let mut before = None;
         for child in grid.children(rank).filter(|&child| child < rank) {
@@ -250,7 +250,7 @@ impl Team {
         finish: impl FnOnce(Vec<T>) -> Result<Vec<R>>,
     ) -> Result<R> {
         let step = self.begin_step()?;
-        let (grid, rank, mut values) = (self.switch.grid.in_step(step), self.rank(), vec![value]);
+        let (grid, rank, mut values) = (self.grid_in_step(step), self.rank(), vec![value]);
         for child in grid.children(rank) {
             values.extend(decode::<Vec<T>>(child, &self.receive_value(child)?)?);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::Team;
-use crate::{Presence, Result, Shares};
+use crate::{Grid, Presence, Result, Shares};
 
 /// Gives the share of each rank, for its presence.
 type Dealer = dyn Fn(&[Presence]) -> Vec<u8> + Send + Sync;
@@ -40,6 +40,14 @@ impl Team {
 
     pub(super) fn hear_presences(&self, all: Vec<Presence>) {
         *self.dealing.heard.lock() = (self.steps.begun(), all);
+    }
+
+    /// The grid of a step. A node that was last heard to be in a spell loses its turn as the root, which has the most to do.
+    pub(crate) fn grid_in_step(&self, step: u32) -> Grid {
+        let (grid, heard) = (self.switch.grid, &self.dealing.heard.lock().1);
+        let usual = Presence::median(heard).filter(|_| heard.len() == self.size());
+        let is_steady = |it: &Grid| usual.is_none_or(|usual| heard[it.root()].pace_beside(usual) == 1.0);
+        (step..).take(self.size()).map(|turn| grid.in_step(turn)).find(is_steady).unwrap_or(grid.in_step(step))
     }
 
     /// Says how to [deal anew](Self::deal_anew). The function must be pure. The whole team must call this, between the same two steps.
@@ -86,6 +94,7 @@ mod tests {
             team.set_dealer(|all| all.iter().map(|it| it.0).collect());
             team.presence.note(times(1000, if team.rank() == 2 { 250 } else { 1000 }), 1);
             assert_eq!([shares(), shares()], [(); 2].map(|()| Ok((vec![100, 100, 25, 100], 1))));
+            assert_eq!([0, 1, 2, 3].map(|step| team.grid_in_step(step).root()), [0, 1, 3, 3]);
             team.presence.note(times(1500, if team.rank() == 0 { 750 } else { 1500 }), 1);
             team.exchange_light(Vec::new()).unwrap();
             assert_eq!(shares(), Ok((vec![50, 100, 100, 100], 3)));

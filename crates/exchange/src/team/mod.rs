@@ -390,10 +390,6 @@ impl Team {
         result
     }
 
-    pub(crate) fn grid(&self) -> crate::Grid {
-        self.switch.grid
-    }
-
     pub(crate) fn begin_step(&self) -> Result<u32> {
         self.check()?;
         self.finish_work_behind()?;
