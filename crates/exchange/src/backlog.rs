@@ -15,6 +15,8 @@ use crate::{Interrupted, Interrupter, Presence};
 
 /// A grant has at most so many tasks for each thread of its receiver, which may turn slow and cannot pass them on.
 const MOST_TASKS_PER_THREAD: usize = 8;
+/// The processor time that sending costs a host whose network runs through its own cores.
+const MOST_TIME_TO_SEND_MIB: Duration = Duration::from_millis(5);
 /// A node whose threads are slower than this beside a partner's is granted nothing.
 const LEAST_PACE_TO_TAKE: f64 = 1.0 / 3.0;
 
@@ -25,14 +27,25 @@ pub struct Task {
     pub number: usize,
     /// If it has been taken over from a partner: its [input](Inputs), which is empty if the pass has none.
     pub input: Option<Bytes>,
-    /// And then about the time that one of that partner's threads would have needed for it, if that is known.
-    worth: Option<Duration>,
+    /// And then what it would have cost that partner, if that is known.
+    worth: Option<Worth>,
+}
+
+/// About what one task costs its owner.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Worth {
+    /// The time of one thread at its present pace.
+    elapsed: Duration,
+    computing: Duration,
 }
 
 impl Task {
-    /// Whether the tasks of a grant that has taken so long to come would have been done sooner by their owner.
+    /// Whether the tasks of a grant that has taken so long to come would have been done sooner by their owner. With small inputs they never
+    /// would: the grant has then waited for a processor, and has hardly used one.
     pub(crate) fn is_sooner_done(tasks: &[Self], waited: Duration) -> bool {
-        !tasks.is_empty() && tasks.iter().map(|it| it.worth).sum::<Option<Duration>>().is_some_and(|it| it < waited)
+        let Some(Worth { elapsed, computing }) = tasks.first().and_then(|it| it.worth) else { return false };
+        let (count, bytes) = (tasks.len() as u32, tasks.iter().flat_map(|it| &it.input).map(Bytes::len).sum::<usize>());
+        elapsed * count < waited && computing * count < MOST_TIME_TO_SEND_MIB.mul_f64(bytes as f64 / f64::from(1 << 20))
     }
 }
 
@@ -108,7 +121,7 @@ struct State {
 #[derive(Default)]
 pub struct Grant {
     numbers: Vec<usize>,
-    worth: Option<Duration>,
+    worth: Option<Worth>,
     pack: Option<Arc<Pack>>,
 }
 
@@ -163,10 +176,16 @@ impl Backlog {
             grant.pack = pack.clone();
             // The threads are still at their latest tasks.
             let done = taken.saturating_sub(self.threads);
-            grant.worth = (done > 0).then(|| self.began.elapsed().mul_f64(self.threads as f64 / done as f64));
+            grant.worth = (done > 0).then(|| self.worth(done));
             !grant.numbers.is_empty()
         });
         grant
+    }
+
+    fn worth(&self, done: usize) -> Worth {
+        let [of_late, usual] = self.presence.read_both().map(|it| f64::from(it.0.max(1)) / 100.0);
+        let computing = self.began.elapsed().mul_f64(usual * self.threads as f64 / done as f64);
+        Worth { elapsed: computing.div_f64(of_late), computing }
     }
 
     /// How many of the tasks that are `left` should go to a partner. That is two thirds of what would leave all threads of the two with as
@@ -226,13 +245,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_grant_is_worth_the_time_that_its_owner_has_needed_for_as_many_tasks() {
-        let (backlog, second) = (Backlog::new(0, 1, Vec::from_iter(0..20), None), Duration::from_secs(1));
+        let (backlog, milli) = (Backlog::new(0, 1, Vec::from_iter(0..20), None), Duration::from_millis(1));
         let grant = || backlog.answer(&plea(0, 1)).into_tasks().unwrap();
-        assert!(!Task::is_sooner_done(&grant(), 99 * second));
+        assert!(!Task::is_sooner_done(&grant(), 99 * milli));
         (0..4).for_each(|_| drop(backlog.take()));
-        tokio::time::advance(6 * second).await;
-        let three = grant();
-        assert_eq!([5, 7].map(|waited| Task::is_sooner_done(&three, waited * second)), [false, true]);
+        tokio::time::advance(6 * milli).await;
+        let mut three = grant();
+        assert!(!Task::is_sooner_done(&three, 99 * milli));
+        three[0].input = Some(vec![0; 2 << 20].into());
+        assert_eq!([5, 7].map(|waited| Task::is_sooner_done(&three, waited * milli)), [false, true]);
     }
 
     #[test]

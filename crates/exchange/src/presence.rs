@@ -13,7 +13,7 @@ use crate::ThreadTimes;
 /// What a thread has met counts for half once each thread has worked for so long again: for its presence of late, and for its usual one.
 const HALF_LIVES: [Duration; 2] = [Duration::from_millis(150), Duration::from_secs(4)];
 /// A node is in a spell if its presence is less than this part of another's.
-const LEAST_USUAL: f64 = 2.0 / 3.0;
+const LEAST_USUAL: f64 = 0.55;
 
 /// In hundredths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

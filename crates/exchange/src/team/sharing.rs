@@ -5,7 +5,8 @@
 //! slow node spreads over the whole team, although each task can go to only a few nodes. A node in a slow spell gives away nearly all that it can. Each partner is asked
 //! by itself, so that a slow answer delays no other. See `journal/shared-scans.md`.
 //!
-//! Sending the input of a task costs its owner time too. A partner whose grant has taken longer to come than it would have taken to do is not asked again.
+//! Sending the input of a task costs its owner time too. A partner whose inputs are large, and whose grant has taken longer to come than it would have taken
+//! to do, is not asked again.
 //!
 //! # Invariants
 //!
