@@ -163,7 +163,8 @@ impl Backlog {
     pub fn answer(&self, plea: &Plea) -> Grant {
         let mut grant = Grant::default();
         self.state.send_if_modified(|State { tasks, taken, pack }| {
-            let most = if plea.pass == self.pass { self.surplus(tasks.len(), pack.is_some(), plea) } else { 0 };
+            let most =
+                if plea.pass == self.pass { self.surplus((*taken, tasks.len()), pack.is_some(), plea) } else { 0 };
             let (mut room, mut at) = (plea.bytes, tasks.len());
             while grant.numbers.len() < most && at > 0 {
                 at -= 1;
@@ -192,10 +193,11 @@ impl Backlog {
     /// many, since other partners ask too. Sending inputs costs this node time, so it does that only if it is well behind.
     ///
     /// A node in a slow spell keeps next to nothing and is given nothing, since it needs its processors for what only it can receive.
-    fn surplus(&self, left: usize, has_inputs: bool, plea: &Plea) -> usize {
+    fn surplus(&self, (taken, left): (usize, usize), has_inputs: bool, plea: &Plea) -> usize {
         let presence = self.presence.read();
         let own_speed = self.threads as f64 * presence.pace_beside(plea.presence).powi(2);
-        let their_pace = plea.presence.pace_beside(presence);
+        // A node that has not begun may be stuck, whatever its presence has been.
+        let their_pace = if taken == 0 { 1.0 } else { plea.presence.pace_beside(presence) };
         let their_speed = if their_pace < LEAST_PACE_TO_TAKE { 0.0 } else { plea.threads as f64 * their_pace };
         let theirs = if has_inputs { plea.left * 5 / 4 + plea.threads / 2 } else { plea.left };
         let lead = left as f64 * their_speed - theirs as f64 * own_speed;
@@ -258,8 +260,11 @@ mod tests {
 
     #[test]
     fn a_node_in_a_slow_spell_gives_tasks_to_one_that_has_more_and_takes_none() {
-        let backlog = Backlog::new(0, 1, Vec::from_iter(0..12), None);
-        assert!(backlog.answer(&Plea { presence: Presence(40), ..plea(0, 1) }).numbers.is_empty());
+        let backlog = Backlog::new(0, 1, Vec::from_iter(0..20), None);
+        let in_spell = Plea { presence: Presence(40), ..plea(0, 1) };
+        assert_eq!(backlog.answer(&in_spell).numbers.len(), 7);
+        backlog.take();
+        assert!(backlog.answer(&in_spell).numbers.is_empty());
         assert!(backlog.answer(&plea(20, 1)).numbers.is_empty());
         backlog.presence.0.lock()[0] = [1.0, 0.6];
         assert_eq!(backlog.answer(&plea(20, 1)).numbers.len(), 7);
