@@ -16,7 +16,7 @@ A node's *presence* is the CPU time of its working threads over the time for whi
 | Stolen time in `/proc/stat` | It has ticks of 10 ms, and sees neither a cgroup's quota nor other programs |
 | A half-life in wall time | While one host is slow, the others wait, and nothing would be known of what is usual |
 
-Presence falls whenever the links' threads take processors too. So it is only compared with that of other nodes at the same moment, and a node is in a spell below two thirds of theirs.
+Presence falls whenever the links' threads take processors too. So it is only compared with that of other nodes at the same moment, and a node is in a spell below 0.55 of theirs. With two thirds, three draws of the yardstick took 3% longer than without any of this.
 
 ## What follows it
 
@@ -27,6 +27,9 @@ Presence falls whenever the links' threads take processors too. So it is only co
   ever got ahead of it: host 6 of the second run scanned three quarters of a share for the marks while all waited for it.
 - **The early scatter.** A node stops sending below a presence of a third, since its batches can be shared later.
 - **The root of a reduction** is not in a spell.
+
+Passes with inputs did not relieve a throttled host at all. Its grants waited for a processor, that was taken for the cost of sending them, and its partners stopped asking.
+They now stop only if the inputs are large beside the work, which holds for the first extensions alone. With the moving straggler, the last step of the piles then took 0.6 s for 1.8, and 0.45 when calm.
 
 Fast hosts get more only if that adds a tenth to the team's speed. And the scatter has no waves once over half of it has been sent early. In the first run they left the cores idle for 40% of 8.5 s, since
 each wave waits for the slowest sender, which cannot pass on what it holds.
@@ -47,6 +50,33 @@ For each deal, these are the seconds of the slowest host in the steps that follo
 **So among 240 hosts, fresh shares gain little more than they cost,** because the next slowest host is nearly as slow. They are for teams in which one or two hosts are slow at a time.
 The first build dealt the graph by the last moment too. By this table that loses, and extending took 3.4 s for 3.15 on the yardstick.
 
+## What was measured
+
+**On one machine the gain is within the noise, and both aims are missed.** The yardstick has `plant` at 250 Mb on 32 hosts of one core, each of which loses what a real host lost. The columns are draws of those hosts, in seconds.
+Each group of rows ran in turn on a machine of its own, and all runs gave the same contigs. In a run with a star, the early scatter had guessed k right.
+
+| Build | Calm | Unsteady | Over the ideal |
+|---|---|---|---|
+| `7f85ab41`, on a disturbed machine | 17.7 | 23.3, 20.4, 21.6 | |
+| The first build, which dealt the graph anew too | 14.0 | 24.1, 21.7, 18.9 | |
+| The same without dealing anew | | 24.2, 19.0, 19.2 | |
+| `9d3bc7ae`, with the choice of the root | 13.2 | 21.4, 19.2*, 18.9 | 1.38, 1.22, 1.20 |
+| The same with no use of the latest presence in shares or passes | | 19.4, 19.4*, 19.0 | 1.25, 1.23, 1.20 |
+| With deep spells only, and the new rule for inputs | 12.6 | 20.7, 19.4, 17.6*, 19.0* | 1.39, 1.29, 1.17, 1.23 |
+| The same without dealing anew | | 20.1, 19.1*, 18.7, 20.2 | 1.35, 1.27, 1.24, 1.31 |
+
+Each ratio rests on a single calm run, and the later builds have other work on speed too. For the first three draws [the release took](shared-scans.md#what-each-part-gains) 24.5, 22.5 and 20.7 s on another day.
+So this is about 0.85 of its time, where the aim is 0.65, and 1.29 of the ideal, where the aim is 1.25. **The early scatter guessed k wrong in 15 of these 23 runs,** which costs about a second. The sample seems to lie on the border of two k.
+
+The moving straggler ran in several copies side by side, which slowed all of them: calm runs took 49 s beside many others, and 39 beside few. Its script gave 1.69 twice for `9d3bc7ae`, and 1.57 for the last build, but there
+the calm run had the more crowded time. Runs that began together give **1.8**, for an aim of 1.6. Those took 99.8 s with everything, 98.3 without dealing anew, and 99.7 without the new rules for passes either.
+The steps that move did get shorter: recruiting took 3.0 s for 4.2. But which step meets the straggler decides more than that.
+
+On 64 real hosts `9d3bc7ae` took 46.7 and 49.8 s, and the release 51.9. Cleaning and indexing took 5.4 and 6.1 s, where `910694a6` had taken 8.9 on slower hosts, and no step waited for the copies of a supplement.
+Whether dealing anew gains anything on real hosts has not been measured. If it does not, it should go: it is one call in each of six places.
+
+**What stands in the way.** Extending takes 2.3 s for a calm 1.5, and spelling 1.6 for 1.0. Their state is with the owners of the graph, and a spell begins after any deal. Reading takes 4.4 s for 1.8, with the early scatter.
+
 ## Designs against the tail that were not built
 
 | Design | Why not |
@@ -59,3 +89,9 @@ The first build dealt the graph by the last moment too. By this table that loses
 
 Every loop over tasks waited until each of the kept threads had woken, even if no task was left. On a crowded host an idle virtual core takes milliseconds to wake, and a small step has several such loops.
 The caller now [waits only for those that have begun](../crates/exchange/src/helpers.rs). That has not been timed by itself, and hosts of one thread cannot show it.
+
+## Found on the way
+
+The simulator's first presences were drawn from its generator, which reshuffled every seed. Two then failed, before any of this code had run. One was [a node that left too late](bugs/node-with-a-full-disk-never-leaves.md), which is mended.
+In the other, a leader with 20% of loss in a team of four was left out only after 27 s, for a limit of 20 (`a_host_that_falls_sick_during_the_assembly_is_left_out_once`). It ran up no debt for 13 s, while it led. **That is not mended.**
+It showed in none of 60 other seeds, and no seed replays it, since the presences now draw nothing.

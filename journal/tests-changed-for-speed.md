@@ -45,3 +45,5 @@ The whole CI then showed three more changes to be needed.
 
 A second independent check, also by reading, accepted the figures of memory, the seeds and the script. At its request the Hi-C jobs' time follows all of their pairs, the stalled spills must reach three nodes, and the grants' test has one more assertion.
 Three of its objections stand. The longer time holds on every network, and not only on the narrowest. The new form of the stalled spills has not been seen to fail with the old bug put back. No test stalls the scatter's spills, or needs `Pool::is_writing`.
+
+Two tests have since been added for the last of those. One stalls all spills of the scatter, and one those of a single node's program while the links of the others stall. Neither they nor the earlier one have been seen to fail with a bug put back.
