@@ -96,4 +96,4 @@ Without any link-time optimization the kernels lose their inlining, and the job 
   one. Once under 128 are left, each could get a byte above ASCII, and the second pass could stop. That should save about 8% of such a job. A name that is not ASCII must then be caught before a batch is saved.
 - **Profile-guided optimization** was trained, but its build did not end in time, so it is still unmeasured. It needs a sparse profile, or the kernels that the training has not run would count as cold.
 - **In little memory,** coding the super-k-mers costs 25 CPU seconds, extending 27 more than with ample memory, and cleaning 14 more. The anchors are hashed again for each pass, with a position for each entry although few pass the filter.
-- **Scratch at 0.1 GB a Gbase** is still 7.6 bytes a base. The recruits are 1.33 of that, the extensions 0.79 and the connections 0.51. Each reading of those two that is saved gains only 0.05.
+- **Scratch at 0.1 GB a Gbase** is unchanged: 7.94 bytes a base with assertions, and 7.99 before, where [an earlier build](bytes-on-the-disk.md) had 7.6. The recruits are 1.33 of that, the extensions 0.79 and the connections 0.51. Each reading of those two that is saved gains only 0.05.
