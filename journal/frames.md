@@ -23,3 +23,20 @@ the overlap of records and the ring of threads on one host all serve as they are
 
 `zstd` writes one frame however many threads it has, and `xz -T1` one block. Their matches reach back megabytes, and xz's probabilities depend on all that came before, so the trick of gzip's two histories does not carry over.
 Each such file now has a thread that only decodes. `xz -9 -T0` has blocks of 192 MiB and a window of 64, for which a thread's share of the memory is not planned.
+
+## Figures
+
+One pair of 436 MB of text on eight nodes of one thread. The contigs are the same for each codec. The machine had a load of over 100, so these are CPU seconds of ingest.
+
+| Codec | All nodes | The busiest |
+|---|---|---|
+| bzip2 | 37.6 | 5.2 |
+| xz, in blocks of 3 MiB | 5.6 | 0.8 |
+| zstd, from `pzstd` | 1.6 | 0.2 |
+
+## Many files
+
+16,000 files took 12 s before the first node started, in about ten guarded opens of each, one after another. Those now run on up to 16 threads, and so does each node's look at its stamps.
+Describing the inserts of 8,000 lanes took 2 s more, mostly in describing their library again after each.
+
+To trust `stat` on a local filesystem, and open a file for its stamp only elsewhere, would have spared those opens. The test of cached attributes imitates NFS on a local disk, and failed, so that was dropped.

@@ -1,7 +1,6 @@
 """Says which jobs a panel has, and which of them are done. It writes nothing."""
 
 import json
-import os
 import shlex
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -11,6 +10,7 @@ from typing import Any
 import receipts
 import stamps
 import upgrade
+import urls
 from sheet import Sample
 from stamps import digest
 
@@ -122,7 +122,7 @@ class Panel:
 
 
 def missing(job: Job) -> list[str]:
-    return [it for it in job.reads if not os.path.exists(it)]
+    return [it for it in job.reads if not urls.exists(it)]
 
 
 def merged_samples() -> set[str]:

@@ -12,6 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import urls
 from charset_normalizer import CharsetMatch, from_bytes
 from files import may_name
 
@@ -75,6 +76,8 @@ def read_sheet(path: str) -> dict[str, Sample]:
         if spellings.setdefault(name.lower(), name) != name:
             raise SheetError(f"{where}: {name} differs from {spellings[name.lower()]} only in case; spell them alike")
         for file in filter(None, files):
+            if file.startswith(urls.S3) and author.st_uid not in (0, os.geteuid()):
+                raise SheetError(f"{where}: another user's sheet names what your credentials would open; use your own copy")
             if "," in file:
                 raise SheetError(f"{where}: {file!r} has a comma; give each file a row, and a name without one")
             if (real := os.path.realpath(file)) in line_of_file:
@@ -163,6 +166,8 @@ def _lane(where: str, header: Row, row: Row) -> list[str] | None:
         if name and any(files):
             raise SheetError(f"{where}: this may be a title or a sample; begin it with {COMMENT!r}, or put it below the header")
         return None
+    if any(urls.may_hold_secret(cell) for heading, cell in cells.items() if heading in COLUMNS or not heading):
+        raise SheetError(f"{where}: a URL has a query or a user, which the logs would repeat; name it without, or as s3://")
     if any(row.cells[len(header.cells) :]):
         raise SheetError(f"{where}: there are more cells than the header has")
     for heading, cell in zip(header.headings(), row.cells, strict=False):

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import files
+import urls
 
 # What each file was when a run last saw it. Once it is gone, nothing else shows that it had been replaced.
 LAST_SEEN = Path("stamps/last-seen.json")
@@ -38,8 +39,10 @@ def digest(words: Iterable[str]) -> str:
 
 
 def take(file: str, of_main_host: dict[str, Stamp]) -> Stamp:
-    status, ends = os.stat(file), hashlib.sha256()
-    if stat.S_ISREG(status.st_mode):
+    status, ends = urls.status(file), hashlib.sha256()
+    if urls.is_url(file):
+        ends.update(str(status.st_ino).encode())
+    elif stat.S_ISREG(status.st_mode):
         with open(file, "rb") as opened:
             for offset in (0, max(0, status.st_size - END_BYTES)):
                 ends.update(os.pread(opened.fileno(), END_BYTES, offset))
@@ -55,7 +58,7 @@ def links(file: str) -> list[Path]:
 def are_unchanged(began: dict[str, Stamp], seen: dict[str, Stamp], of_main_host: dict[str, Stamp]) -> bool:
     try:
         here = {file: stamp for file, stamp in began.items() if not _is_archived(file, stamp, seen.get(file, stamp))}
-        others = {file: stamp for file, stamp in here.items() if _version(os.stat(file), of_main_host.get(file)) != stamp[:3]}
+        others = {file: stamp for file, stamp in here.items() if _version(urls.status(file), of_main_host.get(file)) != stamp[:3]}
         if len(here) == len(began):
             return not others
         # The job cannot be run again, so a file that has been fetched back passes by its ends and its time.
@@ -72,9 +75,10 @@ def last_seen() -> dict[str, Stamp]:
 def note(reads: Iterable[str]) -> None:
     """Adds those of the files that are there to LAST_SEEN. No other is forgotten."""
     seen = last_seen()
+    urls.ask.cache_clear()
     for file in reads:
         with suppress(OSError):
-            is_known = file in seen and seen[file][:3] == _version(os.stat(file))
+            is_known = file in seen and seen[file][:3] == _version(urls.status(file))
             seen[file] = seen[file]._replace(taken=time.time()) if is_known else take(file, {})
     files.write(LAST_SEEN, json.dumps(seen))
 
@@ -93,7 +97,7 @@ def _version(status: os.stat_result, of_main_host: Stamp | None = None) -> tuple
 def _is_archived(file: str, began: Stamp, seen: Stamp) -> bool:
     """Whether the file that the job read is gone, and nothing has taken its place. A new link has, even if it is broken."""
     with suppress(FileNotFoundError):
-        os.stat(file)
+        urls.status(file)
         return False
     has_new_link = not all(it.exists() for it in links(file)) and digest(map(os.readlink, links(file))) != began.links
     return not has_new_link and (seen.taken <= began.taken or seen.has_content_of(began))

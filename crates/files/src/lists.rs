@@ -42,6 +42,11 @@ impl ListFile {
         Ok(Self { author, may_be_misnamed: found.mode() & OTHERS_READ == 0 && is_shared()? })
     }
 
+    /// Whether it is another user's.
+    pub fn is_foreign(&self) -> bool {
+        self.author.is_some()
+    }
+
     /// Fails if the list is another user's, who could not read this file. What else is wrong with a path shows when it is opened.
     pub fn ensure_may_name(&self, path: &Path) -> io::Result<()> {
         let Some(author) = &self.author else { return Ok(()) };

@@ -21,5 +21,9 @@ pub fn is_hung(path: &Path) -> bool {
 
 /// Like [`Path::metadata`], unless the file is [known to hang](set_hung).
 pub(crate) fn metadata_of(path: &Path) -> io::Result<Metadata> {
-    if is_hung(path) { Err(io::Error::new(ErrorKind::TimedOut, "it does not answer")) } else { path.metadata() }
+    ensure_not_hung(path).and_then(|()| path.metadata())
+}
+
+pub(crate) fn ensure_not_hung(path: &Path) -> io::Result<()> {
+    if is_hung(path) { Err(io::Error::new(ErrorKind::TimedOut, "it does not answer")) } else { Ok(()) }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksums::Checksums;
 use crate::error::{Cause, InputError};
+use crate::object::open_in_order;
 use crate::parse::Reading;
 use crate::read_ahead::{Mates, ReadAhead};
 use crate::sound_file::SoundFile;
@@ -225,7 +226,7 @@ impl<T: AsRef<Path>> Lane<T> {
             let unreadable = |error| Cause::from(error).in_file(&name);
             let is_pipe = is_pipe(path).map_err(unreadable)?;
             let owned = path.to_owned();
-            let open = move || open_file(&owned).and_then(StreamFile::new);
+            let open = move || open_in_order(&owned, |path| open_file(path).and_then(StreamFile::new));
             let stream = if self.second().is_some() && is_pipe {
                 Stream::new(name, ReadAhead::start(open, most_ahead, mates.clone()))
             } else {

@@ -69,6 +69,7 @@ mod stream;
 mod stream_file;
 mod summary;
 mod sums;
+pub mod url;
 mod window;
 mod workers;
 mod writers;

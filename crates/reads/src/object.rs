@@ -1,4 +1,4 @@
-//! The bytes of an input that can be read again: an *object* has a size, a version and ranged reads.
+//! The bytes of an input that can be read again: an *object* is a regular file or is at a URL, and has a size, a version and ranged reads.
 //!
 //! All that reads such an input goes through here, so nothing else knows where it lies.
 
@@ -9,9 +9,12 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use crate::hung::metadata_of;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::hung::{ensure_not_hung, metadata_of};
 use crate::prefetch;
 use crate::stamp::Stamp;
+use crate::url::{self, AtUrl};
 
 /// What is at a path, as far as that can be told without opening it.
 #[derive(Clone, Copy, Debug)]
@@ -24,12 +27,29 @@ pub struct Sighting {
 
 /// Fails at once for a file that is [known to hang](crate::set_hung).
 pub fn look_at(path: &Path) -> io::Result<Sighting> {
+    if let Some(name) = url_in(path)? {
+        return url::stamp_of(name)
+            .map(|_| Sighting { is_object: true, device_and_inode: (0, xxh3_64(name.as_bytes())) });
+    }
     metadata_of(path).map(|it| Sighting { is_object: it.is_file(), device_and_inode: (it.dev(), it.ino()) })
+}
+
+/// The path as text, if it is a URL.
+pub(crate) fn url_in(path: &Path) -> io::Result<Option<&str>> {
+    path.to_str().filter(|it| url::is_url(it)).map(|name| ensure_not_hung(path).map(|()| name)).transpose()
 }
 
 /// Opens an object or a named pipe, to be read once from its start.
 pub fn open_from_start(path: &Path) -> io::Result<Box<dyn Read + Send>> {
-    Ok(Box::new(thresh_files::open_input(path)?))
+    open_in_order(path, |path| thresh_files::open_input(path))
+}
+
+/// Does the same, and has anything but a URL opened by `open_here`.
+pub(crate) fn open_in_order<R: Read + Send + 'static>(
+    path: &Path,
+    open_here: impl FnOnce(&Path) -> io::Result<R>,
+) -> io::Result<Box<dyn Read + Send>> {
+    Ok(if url::is_url(path) { Box::new(InOrder::new(Object::open(path)?)) } else { Box::new(open_here(path)?) })
 }
 
 /// The bytes of one version of an object that is not on this host. A read fails rather than give those of another version.
@@ -61,7 +81,9 @@ enum Place {
 impl Object {
     /// Refuses a pipe, without opening it.
     pub fn open(path: &Path) -> io::Result<Self> {
-        if !look_at(path)?.is_object {
+        if let Some(name) = url_in(path)? {
+            return AtUrl::open(name).map(Self::remote);
+        } else if !look_at(path)?.is_object {
             return Err(io::Error::new(ErrorKind::InvalidInput, "not a regular file"));
         }
         Self::of_file(thresh_files::open_to_read(path)?)

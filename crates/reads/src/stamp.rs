@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Lustre keeps times in whole seconds, and FAT in even ones.
 const LONGEST_TICK: Duration = Duration::from_secs(2);
 
-/// A digest of a file's inode, its size, its time of modification and its time of change.
+/// A digest of a file's inode, its size, its time of modification and its time of change. At a URL, it is one of the
+/// size and the entity tag.
 ///
 /// Equal stamps mean equal content, since no program can write to a file or replace it and keep its time of change.
 /// But see [`Stamp::may_hide_edit`].
@@ -32,6 +33,9 @@ impl Stamp {
 
     /// Looks at the file that a path leads to now.
     pub fn of(path: &Path) -> io::Result<Self> {
+        if let Some(name) = crate::object::url_in(path)? {
+            return crate::url::stamp_of(name);
+        }
         let cached = crate::hung::metadata_of(path)?;
         // NFS asks its server only when a file is opened. Opening a pipe would disturb its writer.
         let opened = cached.is_file().then(|| thresh_files::open_to_read(path).ok()).flatten();

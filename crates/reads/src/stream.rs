@@ -21,6 +21,7 @@ use crate::error::{Cause, InputError};
 use crate::gzip::{PARALLEL_GZIP_THREADS, ParallelText, SLICE_BYTES};
 use crate::input::{Input, Scratch};
 use crate::lane::{Lane, Stream, are_regular_files, open_file};
+use crate::object::open_in_order;
 use crate::parse::{Parser, Reading, Sink};
 use crate::piped::Piped;
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
@@ -264,7 +265,7 @@ pub fn for_each_record_digest<E: From<InputError>>(
         return alignments::digest_of_start(&input)?.map_or(Ok(()), |digest| visit("", digest));
     }
     let name = path.as_ref().display().to_string();
-    let file = open_file(path.as_ref()).map_err(|error| Cause::from(error).in_file(&name))?;
+    let file = open_in_order(path.as_ref(), open_file).map_err(|error| Cause::from(error).in_file(&name))?;
     for_each_in_sink(&name, file, |name, letters: &mut Xxh3Default| visit(name, std::mem::take(letters).digest()))
 }
 

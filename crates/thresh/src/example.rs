@@ -25,6 +25,7 @@ const FILES: &[(&str, &[u8])] = carried! {
     "snakemake/slurm.py",
     "snakemake/stamps.py",
     "snakemake/upgrade.py",
+    "snakemake/urls.py",
     "snakemake/verdicts.py",
     "thresh.sbatch",
 };

@@ -15,7 +15,12 @@ use crate::many_files::look_at_each;
 
 /// Makes a given path absolute, with `-` for standard input.
 pub fn absolute(given: &Path) -> std::io::Result<PathBuf> {
-    std::path::absolute(if given == "-" { Path::new(STANDARD_INPUT) } else { given })
+    absolute_or_url(if given == "-" { Path::new(STANDARD_INPUT) } else { given })
+}
+
+/// Makes a path absolute, unless it is a URL.
+pub fn absolute_or_url(given: impl AsRef<Path>) -> std::io::Result<PathBuf> {
+    if thresh_reads::url::is_url(&given) { Ok(given.as_ref().to_owned()) } else { std::path::absolute(given) }
 }
 
 /// Links and mounts can give one file many paths. A file that is gone is known only by its path.

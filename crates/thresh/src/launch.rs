@@ -261,6 +261,7 @@ impl Children {
         command
             .args(["launched-node", "--log", self.log.as_str(), "--rank", &node.to_string(), "--state-dir"])
             .arg(self.state.path())
+            .envs(thresh_reads::url::secrets_as_variables())
             .args(self.owns_state.then_some("--owns-state"))
             .args(self.processes.get(node).map(|_| "--restarted"));
         let started = command.stdin(OwnedFd::from(listener)).stdout(self.outcome_pipe.try_clone()?).spawn();

@@ -186,6 +186,9 @@ enum Command {
         /// The shell, such as bash, zsh or fish
         shell: clap_complete::Shell,
     },
+    /// Print the size and the stamp of an input, or nothing if it is gone. By this the workflow follows reads at URLs
+    #[command(hide = true)]
+    Stamp { input: std::path::PathBuf },
     /// One of the nodes that `assemble` starts
     #[command(hide = true)]
     LaunchedNode(launch::ChildArgs),
@@ -233,7 +236,8 @@ fn ignoring_empty_variables(command: clap::Command) -> clap::Command {
 pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     machine::spare_addresses();
     thresh_cluster::declare_version(thresh_version::VERSION);
-    let cli = parse(args.into_iter().collect());
+    let hide_secrets = |arg: OsString| arg.to_str().map(thresh_reads::url::without_secrets).map_or(arg, OsString::from);
+    let cli = parse(args.into_iter().map(hide_secrets).collect());
     log::start(cli.log);
     exit::on_any_panic();
     let result = run(cli.command, cli.log, hook);
@@ -265,6 +269,7 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         Command::Evaluate(args) => run_job(args.into_job()?, log, hook),
         Command::Count(args) => run_job(args.into_job()?, log, hook),
         Command::Matrix(args) => run_job(args.into_job()?, log, hook),
+        Command::Stamp { input } => inputs::print_stamp(&input),
         Command::Dump(args) => dump(&args),
         Command::LaunchedNode(args) => launch::run_child(&args, hook),
         Command::Check(args) => {
@@ -291,6 +296,7 @@ fn run_job(job: args::Job, log: Level, hook: PlatformHook) -> Result<()> {
     // A thread that hangs may outlive this call.
     let job = &*Box::leak(Box::new(job));
     job.assembly.use_cram_reference();
+    anyhow::ensure!(!thresh_reads::url::is_url(&job.assembly.out), "results cannot go to a URL; give -o a folder");
     unreadable::await_files(job)?;
     inputs::check_assemblies(job)?;
     match slurm_step::Step::current() {

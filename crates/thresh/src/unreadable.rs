@@ -4,7 +4,6 @@
 //! has, if they are the very same files. Their stamps show that, or failing those, the mounts of the two hosts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, OnceLock};
@@ -81,10 +80,10 @@ fn in_background<T: Send + 'static>(work: impl FnOnce(Sender<T>) + Send + 'stati
 fn probe(path: PathBuf, news: &Sender<PathBuf>) {
     let _ = news.send(path.clone());
     if thresh_reads::is_regular_file(&path)
-        && let Ok(file) = thresh_files::open_to_read(&path)
+        && let Ok(file) = thresh_reads::Object::open(&path)
     {
-        let last = file.metadata().map_or(0, |it| it.len().saturating_sub(1));
-        [0, last].into_iter().for_each(|offset| drop(file.read_at(&mut [0], offset)));
+        let last = file.size().saturating_sub(1);
+        [0, last].into_iter().for_each(|offset| drop(file.read_exact_at(&mut [0], offset)));
     }
 }
 

@@ -50,8 +50,11 @@ pub(super) fn first_frame(object: &Object) -> Option<FrameSize> {
     object.read_exact_at(&mut tail, object.size().checked_sub(12)?).ok().filter(|()| !announces_zstd_frame(tail))?;
     let mut loaded = Loaded::new(object, 0, &mut bytes);
     let start = find(&mut loaded, 0..STEP_BYTES).ok()??;
+    let text_bytes = zstd::zstd_safe::get_frame_content_size(loaded.get(start..start + STEP_BYTES).ok()?).ok()?;
+    if text_bytes > Some(MOST_TEXT_BYTES as u64 / 2) {
+        return None;
+    }
     let end = find(&mut loaded, start + 1..MOST_TEXT_BYTES as u64 / 2 / USUAL_COMPRESSION).ok()??;
-    let text_bytes = zstd::zstd_safe::get_frame_content_size(loaded.get(start..end).ok()?).ok()?;
     Some(FrameSize { bytes: end - start, text_bytes: text_bytes.unwrap_or(USUAL_COMPRESSION * (end - start)) })
 }
 

@@ -60,7 +60,7 @@ struct Files {
 
     /// The genome with which CRAM files were written. It serves only to decode them
     #[arg(long, value_name = "FASTA", value_hint = ValueHint::FilePath)]
-    #[arg(value_parser = PathBufValueParser::new().try_map(std::path::absolute))]
+    #[arg(value_parser = PathBufValueParser::new().try_map(lanes::absolute_or_url))]
     cram_reference: Option<PathBuf>,
 
     // It accepts files whose mates are out of step; no gain in time was measured for it alone. It is off because pairs

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use thresh_dna::{GREATEST_K, LEAST_K, all_ks};
 use thresh_files::ListFile;
+use thresh_reads::url;
 use thresh_rules::Haplotypes;
 
 use crate::look::Look;
@@ -32,9 +33,14 @@ pub fn read_list(list: PathBuf) -> Result<List, String> {
         let (guard, text) = (ListFile::of(&file)?, io::read_to_string(thresh_reads::StreamFile::new(file)?)?);
         let text = text.trim_start_matches('\u{feff}');
         let lines = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
-        let paths = Vec::from_iter(lines.map(PathBuf::from));
+        let paths = Vec::from_iter(lines.map(url::name_of_url).map(PathBuf::from));
         guard.ensure_may_repeat(|| paths.is_empty() || paths.iter().any(|path| may_name_reads(path)))?;
         paths.iter().try_for_each(|path| guard.ensure_may_name(path))?;
+        if guard.is_foreign() && paths.iter().any(|path| url::needs_own_credentials(path)) {
+            return Err(io::Error::other(
+                "it is another user's, and names objects that your credentials would open; use your own copy",
+            ));
+        }
         Ok((text.trim().is_empty(), paths))
     };
     match thresh_reads::open_file(&list).and_then(read) {
@@ -54,6 +60,7 @@ pub fn read_list(list: PathBuf) -> Result<List, String> {
 fn may_name_reads(path: &Path) -> bool {
     let name = path.to_string_lossy().to_lowercase();
     path.exists()
+        || url::is_url(path)
         || name.split('.').skip(1).any(|it| ["fq", "fastq", "fa", "fasta", "fna", "bam", "cram", "gz"].contains(&it))
 }
 

@@ -120,7 +120,11 @@ impl Pipes {
     /// Whether the pipes bring reads. They do not if one is gone, or if all turn out empty. All are waited for at once,
     /// and only until one has reads, since a program may be writing to one after the other.
     pub fn bring_reads(&mut self) -> bool {
-        if self.0.iter().any(|it| it.use_saved || !it.pipe.files.files().all(|path| path.exists())) {
+        if self
+            .0
+            .iter()
+            .any(|it| it.use_saved || !it.pipe.files.files().all(|path| thresh_reads::look_at(path).is_ok()))
+        {
             return false;
         }
         let (sender, answers) = mpsc::channel();

@@ -78,7 +78,7 @@ impl Args {
 pub fn run(args: &Args) -> Result<()> {
     let files = args.files()?;
     for path in files.files().filter(|&path| path != STANDARD_INPUT) {
-        path.metadata().with_context(|| format!("cannot read {}; check the path", path.display()))?;
+        thresh_reads::look_at(path).with_context(|| format!("cannot read {}; check the path", path.display()))?;
     }
     if let Lane::Paired(first, second) = &files {
         ensure_no_index([first, second])?;
@@ -104,7 +104,9 @@ pub fn run(args: &Args) -> Result<()> {
 fn ensure_sound(files: &ReadFiles) -> Result<Vec<Option<SoundFile>>, InputError> {
     // Standard input may be a file too, unless it stands in the middle of that, or this user may not open it anew.
     let is_at_start = |path: &Path| open_file(path).and_then(|mut it| it.stream_position()).is_ok_and(|at| at == 0);
-    let is_regular = |path: &Path| path.is_file() && thresh_files::open_input(path).is_ok() && is_at_start(path);
+    let is_regular = |path: &Path| {
+        thresh_reads::url::is_url(path) || path.is_file() && thresh_files::open_input(path).is_ok() && is_at_start(path)
+    };
     let threads = crate::machine::cores() / files.files().count();
     let check = |path: &PathBuf| is_regular(path).then(|| SoundFile::new(Input::open(path)?, threads)).transpose();
     Vec::from_iter(files.files()).into_par_iter().map(check).collect()

@@ -25,6 +25,10 @@ impl ReadFailures {
     /// Notes the first place that still cannot be read, among some `bytes` of a file or just beyond them, where their last
     /// record ends. `on_progress` is called for each place that can.
     pub fn find(&self, path: &str, bytes: Range<u64>, on_progress: impl Fn()) {
+        // A server has been tried again already, and is no disk of this host's.
+        if thresh_reads::url::is_url(path) {
+            return;
+        }
         for offset in (bytes.start..bytes.end.saturating_add(PLACE_BYTES)).step_by(PLACE_BYTES as usize) {
             match read_place(path, offset) {
                 Ok(PLACE_BYTES) => on_progress(),

@@ -1,0 +1,25 @@
+//! Reads objects at `http://`, `https://` and `s3://` URLs, by ranges.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `names` | Keeps the secrets of a URL apart from the name by which the rest of thresh knows it |
+//! | `request` | Asks for one range, checks the reply, and tries again after errors that may pass |
+//! | `s3` | Finds the credentials and the server of a bucket, and signs requests |
+//! | `versions` | Remembers which version each object has |
+//! | `remote` | Serves reads of any size from few, long replies |
+//!
+//! Every reply must be of the version that was opened, and of the range that was asked for. So an object that changes, a reply that is cut
+//! and a server that ignores ranges each give an error, and never other bytes.
+
+mod names;
+mod remote;
+mod request;
+mod s3;
+mod versions;
+
+pub use self::names::{is_url, name_of_url, needs_own_credentials, secrets_as_variables, without_secrets};
+pub(crate) use self::remote::AtUrl;
+pub(crate) use self::versions::stamp_of;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,183 @@
+//! Serves reads of any size from few, long replies, so that each byte is fetched about once.
+//!
+//! A read takes the *cursor* that stands at its offset, which is a reply that is still coming, and leaves it for the next read. Readers
+//! that know their range announce it, and get one reply for all of it. Any other gets a short one, and longer ones as it goes on. The
+//! system's socket buffers do the reading ahead. Each thread keeps its last few *spans* of bytes, since searches step back a little.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use parking_lot::Mutex;
+use ureq::BodyReader;
+
+use super::request::{Version, changed, get, is_passing, may_pass, with_retries};
+use super::versions::{doubt, version_of};
+use crate::object::Remote;
+
+const LEAST_SPAN_BYTES: u64 = 64 << 10;
+const MOST_SPAN_BYTES: u64 = 128 << 10;
+const SPANS_PER_THREAD: usize = 3;
+/// Each reply that a reader goes on from is followed by one so many times as long, up to a limit.
+const GROWTH: u64 = 4;
+const MOST_REPLY_BYTES: u64 = 256 << 20;
+/// A thread may have one cursor for its slice, one for its next, and some that it has left behind.
+const MOST_CURSORS: usize = 512;
+
+/// One version of one object.
+#[derive(Debug, PartialEq)]
+struct Target {
+    name: String,
+    version: Version,
+}
+
+struct Span {
+    of: Arc<Target>,
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+thread_local! {
+    static SPANS: RefCell<VecDeque<Span>> = const { RefCell::new(VecDeque::new()) };
+}
+
+struct Cursor {
+    /// What is left of its reply.
+    range: Range<u64>,
+    /// The length of the reply that is to follow.
+    next_bytes: u64,
+    body: Body,
+}
+
+enum Body {
+    Unasked,
+    Awaited(JoinHandle<io::Result<BodyReader<'static>>>),
+    Coming(BodyReader<'static>),
+}
+
+/// An open object at a URL.
+pub struct AtUrl {
+    target: Arc<Target>,
+    /// The oldest comes first.
+    cursors: Mutex<VecDeque<Cursor>>,
+}
+
+impl std::fmt::Debug for AtUrl {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.target.fmt(out)
+    }
+}
+
+impl Target {
+    fn get(&self, range: Range<u64>) -> io::Result<BodyReader<'static>> {
+        let reply =
+            get(&self.name, range).and_then(|it| if it.version == self.version { Ok(it.body) } else { Err(changed()) });
+        if reply.as_ref().is_err_and(|error| !is_passing(error)) {
+            doubt(&self.name);
+        }
+        reply
+    }
+}
+
+impl AtUrl {
+    pub fn open(name: &str) -> io::Result<Self> {
+        let target = Target { name: name.to_owned(), version: version_of(name)?.0 };
+        Ok(Self { target: target.into(), cursors: Mutex::default() })
+    }
+
+    /// Gets a span from an offset on, of which so many bytes are `wanted` now.
+    fn fetch(&self, offset: u64, wanted: u64, span: &mut Vec<u8>) -> io::Result<()> {
+        let first_bytes = wanted.max(LEAST_SPAN_BYTES);
+        let mut cursor =
+            self.take(offset).unwrap_or_else(|| self.cursor(offset..offset + first_bytes, GROWTH * first_bytes));
+        // A reply whose last few bytes stayed unread would cost its connection.
+        let (left, bytes) = (cursor.range.end - offset, first_bytes.min(MOST_SPAN_BYTES));
+        span.resize(if left < bytes + LEAST_SPAN_BYTES { left } else { bytes } as usize, 0);
+        let mut body = with_retries(&self.target.name, || {
+            let mut body = match std::mem::replace(&mut cursor.body, Body::Unasked) {
+                Body::Unasked => self.target.get(cursor.range.clone())?,
+                Body::Awaited(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
+                Body::Coming(body) => body,
+            };
+            body.read_exact(span).map_err(|error| may_pass(format!("a reply was cut short ({})", error.kind())))?;
+            Ok(body)
+        })?;
+        cursor.range.start += span.len() as u64;
+        let Cursor { range: Range { start, end }, next_bytes, .. } = cursor;
+        if start < end {
+            self.leave(Cursor { body: Body::Coming(body), ..cursor });
+        } else {
+            // This lets the connection be used again.
+            drop(body.read(&mut [0]));
+            self.leave(self.cursor(end..end + next_bytes, MOST_REPLY_BYTES.min(GROWTH * next_bytes)));
+        }
+        Ok(())
+    }
+
+    fn cursor(&self, range: Range<u64>, next_bytes: u64) -> Cursor {
+        Cursor { range: range.start..range.end.min(self.size()), next_bytes, body: Body::Unasked }
+    }
+
+    /// Of the cursors at an offset, this takes one that has been asked for, and else the latest.
+    fn take(&self, offset: u64) -> Option<Cursor> {
+        let mut cursors = self.cursors.lock();
+        let here = cursors.iter().enumerate().filter(|(_, it)| it.range.start == offset);
+        let (place, _) = here.max_by_key(|(_, it)| !matches!(it.body, Body::Unasked))?;
+        cursors.remove(place)
+    }
+
+    fn leave(&self, cursor: Cursor) {
+        let mut cursors = self.cursors.lock();
+        cursors.extend(Some(cursor).filter(|it| !it.range.is_empty()));
+        if cursors.len() > MOST_CURSORS {
+            cursors.pop_front();
+        }
+    }
+}
+
+impl Remote for AtUrl {
+    fn size(&self) -> u64 {
+        self.target.version.size
+    }
+
+    fn announce(&self, range: Range<u64>) {
+        SPANS.with_borrow_mut(VecDeque::clear);
+        let is_prefetched = |it: &Cursor| it.range.start == range.start && matches!(it.body, Body::Awaited(_));
+        if !self.cursors.lock().iter().any(is_prefetched) {
+            self.leave(self.cursor(range, LEAST_SPAN_BYTES));
+        }
+    }
+
+    fn prefetch(&self, range: Range<u64>) {
+        let (cursor, target) = (self.cursor(range, LEAST_SPAN_BYTES), self.target.clone());
+        let range = cursor.range.clone();
+        if !range.is_empty()
+            && let Ok(thread) = std::thread::Builder::new().spawn(move || target.get(range))
+        {
+            self.leave(Cursor { body: Body::Awaited(thread), ..cursor });
+        }
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        if offset >= self.size() || buffer.is_empty() {
+            return Ok(0);
+        }
+        SPANS.with_borrow_mut(|spans| {
+            let has_offset = |it: &&Span| (it.offset..it.offset + it.bytes.len() as u64).contains(&offset);
+            if let Some(span) = spans.iter().filter(has_offset).find(|it| it.of == self.target) {
+                return (&span.bytes[(offset - span.offset) as usize..]).read(buffer);
+            }
+            let mut bytes = (spans.len() == SPANS_PER_THREAD)
+                .then(|| spans.pop_front())
+                .flatten()
+                .map_or(Vec::new(), |it| it.bytes);
+            self.fetch(offset, buffer.len() as u64, &mut bytes)?;
+            let count = (&bytes[..]).read(buffer);
+            spans.push_back(Span { of: self.target.clone(), offset, bytes });
+            count
+        })
+    }
+}

@@ -1,0 +1,180 @@
+//! A server on loopback that misbehaves on demand. `scripts/test-urls` has real ones.
+
+use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::*;
+use crate::{Batch, InputError, Lane, Object, Stamp};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Status(u16),
+    CutsReply,
+    HangsUp,
+    IgnoresRange,
+    ShiftsRange,
+    ShortensRange,
+    HasNoTag,
+}
+
+#[derive(Default)]
+struct Served {
+    content: Arc<Vec<u8>>,
+    tag: u64,
+    /// What is done with the next requests, from the last to the first.
+    faults: Vec<Option<Fault>>,
+    sent_bytes: usize,
+    requests: Vec<String>,
+}
+
+/// Gives a URL that ends in `tail`.
+fn serve(content: Vec<u8>, tail: &str) -> (String, Arc<Mutex<Served>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let served = Arc::new(Mutex::new(Served { content: content.into(), ..Served::default() }));
+    let (url, shared) = (format!("http://{}/{tail}", listener.local_addr().unwrap()), served.clone());
+    std::thread::spawn(move || {
+        for (stream, served) in listener.incoming().flatten().zip(std::iter::repeat(shared)) {
+            std::thread::spawn(move || while answer(&stream, &served).is_some() {});
+        }
+    });
+    (url, served)
+}
+
+fn answer(mut stream: &TcpStream, served: &Mutex<Served>) -> Option<()> {
+    let lines = Vec::from_iter(BufReader::new(stream).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+    let (first, last) = lines.iter().find_map(|it| it.strip_prefix("range: bytes="))?.split_once('-')?;
+    let mut state = served.lock();
+    let (content, fault) = (state.content.clone(), state.faults.pop().flatten());
+    let (start, end) = (first.parse::<usize>().ok()?, content.len().min(last.parse::<usize>().ok()? + 1));
+    let (status, range) = match fault {
+        Some(Fault::HangsUp) => return None,
+        Some(Fault::Status(status)) => (status, 0..0),
+        Some(Fault::IgnoresRange) => (200, 0..content.len()),
+        Some(Fault::ShiftsRange) => (206, start + 1..end),
+        Some(Fault::ShortensRange) => (206, start..start.midpoint(end)),
+        _ if start >= end => (416, 0..0),
+        _ => (206, start..end),
+    };
+    let tag = if fault == Some(Fault::HasNoTag) { String::new() } else { format!("etag: \"{}\"\r\n", state.tag) };
+    let place = format!("content-range: bytes {}-{}/{}", range.start, range.end.saturating_sub(1), content.len());
+    let head = format!("HTTP/1.1 {status} X\r\n{tag}{place}\r\ncontent-length: {}\r\n\r\n", range.len());
+    let body = &content[range.clone()][..range.len() / if fault == Some(Fault::CutsReply) { 2 } else { 1 }];
+    state.sent_bytes += body.len();
+    state.requests.push(lines[0].clone());
+    drop(state);
+    stream.write_all(&[head.as_bytes(), body].concat()).ok().filter(|()| body.len() == range.len())
+}
+
+fn fasta(seed: u64, records: usize) -> Vec<u8> {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut record = |_| {
+        b">r\n".iter().copied().chain((0..200).map(|_| b"ACGT"[random.usize(..4)])).chain([b'\n']).collect::<Vec<_>>()
+    };
+    (0..records).flat_map(&mut record).collect()
+}
+
+fn digests(path: &Path, threads: usize) -> Result<Vec<(u64, u64)>, InputError> {
+    let all = Mutex::new(Vec::new());
+    crate::for_each_batch(path, 2 << 20, threads, |ordinal, batch: Batch| {
+        all.lock().push((ordinal, batch.digest()));
+        Ok::<_, InputError>(())
+    })?;
+    all.lock().sort_unstable();
+    Ok(all.into_inner())
+}
+
+#[test]
+fn an_object_gives_the_batches_of_its_file_and_is_fetched_about_once_in_few_requests() {
+    let text = fasta(1, 80_000);
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::new(2));
+    gzip.write_all(&text).unwrap();
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    file.write_all(&text).unwrap();
+    let expected = digests(file.path(), 1).unwrap();
+    let frames = text.chunks(1 << 19).flat_map(|piece| zstd::encode_all(piece, 1).unwrap()).collect();
+    for content in [gzip.finish().unwrap(), frames, text] {
+        for threads in [1, 4] {
+            let (url, served) = serve(content.clone(), "reads");
+            assert_eq!(digests(url.as_ref(), threads).unwrap(), expected);
+            let Served { sent_bytes, requests, .. } = &*served.lock();
+            let is_cheap = *sent_bytes < content.len() * 13 / 10 + (1 << 20) && requests.len() < 40;
+            assert!(is_cheap, "{sent_bytes} bytes for {}, in {} requests", content.len(), requests.len());
+        }
+    }
+    assert_eq!(digests(serve(Vec::new(), "empty").0.as_ref(), 1).unwrap().len(), 1);
+}
+
+#[test]
+fn reads_anywhere_get_the_right_bytes_through_faults_that_pass() {
+    use Fault::{CutsReply, HangsUp, ShortensRange, Status};
+    let (content, mut random) = (fasta(2, 10_000), fastrand::Rng::with_seed(1));
+    let (url, served) = serve(content.clone(), "reads");
+    let (object, mut offset) = (Object::open(url.as_ref()).unwrap(), 0);
+    let faults = [CutsReply, HangsUp, ShortensRange, Status(503), Status(429)];
+    served.lock().faults =
+        (0..2000).map(|turn| faults.get(random.usize(..8)).copied().filter(|_| turn % 3 == 0)).collect();
+    for _ in 0..300 {
+        offset = if random.bool() { offset % content.len() } else { random.usize(..content.len()) };
+        let most = if random.bool() { 100 } else { 300_000 };
+        let range = offset..content.len().min(offset + random.usize(1..most));
+        match random.u8(..4) {
+            0 => object.announce(offset as u64..offset as u64 + random.u64(1..500_000)),
+            1 => object.prefetch(offset as u64..offset as u64 + random.u64(1..500_000)),
+            _ => {}
+        }
+        let mut found = vec![0; range.len()];
+        object.read_exact_at(&mut found, offset as u64).unwrap();
+        assert!(found == content[range.clone()], "{range:?}");
+        offset = range.end;
+    }
+}
+
+#[test]
+fn a_server_that_gives_other_bytes_than_were_asked_for_is_refused() {
+    for (fault, words) in
+        [(Fault::IgnoresRange, "ranges"), (Fault::ShiftsRange, "ranges"), (Fault::HasNoTag, "show a change")]
+    {
+        for sound_replies in 0..4 {
+            let (url, served) = serve(fasta(3, 20_000), "reads");
+            served.lock().faults = [vec![Some(fault); 100], vec![None; sound_replies]].concat();
+            let error = digests(url.as_ref(), 1).unwrap_err();
+            assert!(error.to_string().contains(words) && !error.is_bad_content(), "{error}");
+        }
+    }
+}
+
+#[test]
+fn an_object_that_changes_gives_no_byte_of_its_new_version_and_never_gets_its_old_stamp_back() {
+    let (url, served) = serve(fasta(4, 10_000), "reads");
+    let mut stamps = Vec::new();
+    for tag in [1, 0] {
+        let object = Object::open(url.as_ref()).unwrap();
+        stamps.push(Stamp::of(url.as_ref()).unwrap());
+        served.lock().tag = tag;
+        assert!(object.read_exact_at(&mut [0; 10], 0).unwrap_err().to_string().contains("has changed"));
+    }
+    stamps.push(Stamp::of(url.as_ref()).unwrap());
+    assert!(stamps[0] != stamps[1] && stamps[0] != stamps[2]);
+}
+
+#[test]
+fn only_the_server_sees_a_query_and_only_an_object_without_one_can_be_gone() {
+    for (tail, status, kind) in [
+        ("a", 404, ErrorKind::NotFound),
+        ("a?secret", 404, ErrorKind::Other),
+        ("a?secret", 403, ErrorKind::PermissionDenied),
+    ] {
+        let (url, served) = serve(fasta(5, 10), tail);
+        served.lock().faults.push(Some(Fault::Status(status)));
+        let error = Stamp::of(name_of_url(&url).as_ref()).unwrap_err();
+        assert!(error.kind() == kind && !error.to_string().contains("secret"), "{error}");
+        assert_eq!(served.lock().requests, [format!("GET /{tail} HTTP/1.1")]);
+    }
+    let error =
+        Lane::Single(name_of_url("http://127.0.0.1:1/a b?secret")).open(1, std::time::Duration::ZERO).err().unwrap();
+    assert!(!format!("{error} {error:?}").contains("secret"));
+}

@@ -1,0 +1,49 @@
+"""Asks thresh which version the reads at a URL have."""
+
+import errno
+import functools
+import os
+import subprocess
+
+S3 = "s3://"
+INTERRUPTION = 75
+
+
+class ServerError(Exception):
+    """Nothing is known of some reads for now. That must not count against their sample, as a file that cannot be read does."""
+
+
+def is_url(file: str) -> bool:
+    return file.startswith(("http://", "https://", S3))
+
+
+def may_hold_secret(file: str) -> bool:
+    """Snakemake's logs and the records of a run would repeat it."""
+    return is_url(file) and not file.startswith(S3) and ("?" in file or "@" in file.split("/")[2])
+
+
+def status(file: str) -> os.stat_result:
+    """Does for a URL too what `os.stat` does. Its stamp stands in for both its inode and its time."""
+    if not is_url(file):
+        return os.stat(file)
+    answer = ask(file)
+    if answer.returncode == INTERRUPTION:
+        raise ServerError(answer.stderr.strip())
+    if not answer.stdout:
+        code = errno.EACCES if answer.returncode else errno.ENOENT
+        raise OSError(code, answer.stderr.strip() or os.strerror(code), file)
+    size, stamp = map(int, answer.stdout.split())
+    return os.stat_result((0, stamp, 0, 0, 0, 0, size, 0, 0, 0), {"st_mtime_ns": stamp})
+
+
+def exists(file: str) -> bool:
+    try:
+        return bool(status(file))
+    except (OSError, ValueError):
+        return False
+
+
+@functools.cache
+def ask(url: str) -> subprocess.CompletedProcess[str]:
+    """A run looks at each file many times. Call `ask.cache_clear` to look again."""
+    return subprocess.run(["thresh", "stamp", url], capture_output=True, text=True, check=False)
