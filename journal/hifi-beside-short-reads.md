@@ -28,3 +28,8 @@ The lengths cross at a peak of 5 to 7, but the bases are then wrong thirty times
 | An option | None: `-k` and `--min-count` already ask for k-mers | |
 
 The short reads could still polish the contigs between 6x and 16x. That would give the best of both, and has not been tried.
+
+## Under faults
+
+Of 300 further seeds of the simulator, all passed with HiFi alone, and all but 9138 beside pairs. That one ends in about four runs of ten with "only programs block".
+One node reads its two small, plain files of mates whole, with threads of the operating system, which escape the simulation. `draw_threads` expects that only of compressed files. It is during ingest, before any choice is made, and has not been mended.
