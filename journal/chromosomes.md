@@ -101,7 +101,7 @@ A fit of the fold itself, as a part of the likelihood, would replace all these t
 ## What it will cost at full size
 
 This is scaled from 48 Mb on four nodes, and has not been measured. Placing sends about 150 GB, and ordering under 100. With the regions that is about 5,000 CPU s, or 20 to 30 s on 256 cores.
-But **one node reads each FASTA file,** at about 350 MB/s on a busy machine, which is 45 s for a relative of 16 Gb. Slices of a plain file, or reading it during the assembly, would remove that.
+But **one node reads each compressed FASTA file,** at about 350 MB/s on a busy machine, which is 45 s for a relative of 16 Gb. Reading it during the assembly would remove that.
 Nothing of these stages is saved, so a fault repeats them. The contacts, 2 GB, would be the thing to save.
 
 ## A trial that was not taken
@@ -127,5 +127,56 @@ of a foreign assembly, nor a part of a contig. Unplaced contigs keep their order
 |---|---|---|
 | Pairs with inserts of 1,200, or mate pairs, passed for Hi-C, and true chromosomes were cut 100 times | Only mates on one strand count as near. A ligation turns its two ends at random, and a fragment's ends are always on opposite strands | A limit on the share at any one distance. Short contigs hide the distances |
 | A plastid went into a chromosome that had 2 kb of it, and the contigs of a subgenome that the relative lacked went into their homoeologues | A contig needs a tenth of the usual share of its unique seeds near its place. One in eight of the seeds that the relative lacks is sent home to be counted | A share of its length, which would drop contigs that are mostly repeats. Contigs competing for a place, which takes another shuffle and does nothing for the plastid |
+| With Hi-C, a chromosome that the relative lacked took the name of one that had its tip | A contig votes for a name with the bases that its share of seeds stands for | |
 | A library of 2x50 placed nothing beside one of 2x150 | Each library has the seeds that fit its shorter mates, of five lengths. That takes one more scan of the Hi-C | The shortest for all, which would spoil the better library |
 | A host without Hi-C could not join an assembly with a relative | Only the task of `scaffold` says whether there are reads | |
+| `scaffolds.fa` in parts could not be read, since its parts begin within sequences | See the next section | Parts that end with a scaffold, which would leave most hosts idle |
+
+The share costs 0.1 points in the right chromosome on contigs of pairs at 0.3% and 1%, and 0.4 to 0.8 at 2%. The wrong falls by up to 0.06.
+A contig of which a tenth is one transposon can still follow that into the relative, as one of 19 did.
+
+## Reading a FASTA file in slices
+
+A part that begins within a sequence, and a slice of a plain file, pose one problem: the reader lacks the name, the offset and the last 126 letters.
+So each is read twice. The first time gives its ends, which one step spreads, and the second makes the batches that one reader would have made, but for where they are cut.
+Repairing the batches afterwards would save the first reading, but would have to repack them. A flaw in any slice has the file read whole, so that the error names its record.
+Compressed files still have one reader. A slice has at least 256 batches, or 256 MB. With 32, the simulator passed its seeds with slices, but two fault tests never found the one reader that they hold at its 150th batch. With 256 its files are mostly too small for slices.
+
+## An audit of the draft
+
+On `cereal`, nearly all that was out of order was a rotation: the arm beyond an array lay at the other telomere. The trials had 32 cases. They were contigs of HiFi and of pairs of five genomes,
+with Hi-C of both generators, and yeast in pieces of three lengths. Five libraries for contigs of pairs were *hard*: 3x, HindIII with strong domains, or a steep decay with a strong fold.
+Four more cases were positions alone, of 140 Mb to 1.2 Gb. All were used to choose the rules, so none is unseen. The scores are of the rules alone, on saved contacts.
+
+The final design has three parts.
+
+- **Tips.** A telomere touches the tips of the other chromosomes, 1.5 to 2.7 times as often as by chance, and the side of an array does not. A join's score is divided by the squares of both ends' figures.
+- **Territories.** Two stretches of one chromosome touch all over. With our simulator they had 0.8 to 1.0 of the expected excess, and stretches of two had 0.1. That lets a weak join pass.
+- **Short parts** go to the chromosome that their contacts favour by 8 bits. That puts about 1.5 more points into the right one.
+
+| Cases | Before | After |
+|---|---|---|
+| HiFi, 8 ordinary libraries | 97/86/0.1 | 98/97/0.1 |
+| Pairs, 12 ordinary libraries | 78.4/63.8/1.1 | 79.9/67.4/1.0 |
+| Pairs, 5 hard libraries | 43/30/8.0 | 45/31/5.4 |
+| Yeast | 73/72/2.6 | 63/63/1.6 |
+| Positions, 1.2 Gb of long contigs | 98.8/98.3/0 | 98.7/98.3/0 |
+| Positions, 140 Mb of short contigs, three draws | 84.3/66.7/0 | 82.7/66.1/0 |
+
+One `cereal` that was made afterwards went from 99.1/75.8/0.3 to 99.7/98.9/0.3 with HiFi, and from 77.2/55.9/0.6 to 78.6/63.1/0.6 with pairs.
+
+| Trial | What it showed |
+|---|---|
+| Tips, with the last turns left as they were | No change at all. The turns went by the gain alone, and rotated the chromosomes back. Long parts are now fixed after the audit |
+| Cut all weak joins at once, as the review does, and join again by tips and territories | The mean wrong of the 12 rose to 3.2. Short stretches of two chromosomes that are equally far from their centromeres win over a true neighbour across a gap. Hence one cut at a time |
+| Refuse a join whose territories are apart | True joins broke, from 75 to 61 right in one case. In the yardstick's libraries, stretches a few megabases apart touch no more than two chromosomes do |
+| Territories without rivals, or between two short stretches | Wrong reached 40 in a hard case |
+| Territories within a region | 55 Mb went to a wrong chromosome among 1.2 Gb. They now count only where over half of the genome is at hand |
+| A first window in which contacts are 15 times as frequent as by chance | 0.4 more in order, but a mean wrong of 2.1 for 1.4. Not kept |
+| Take the contigs beside each cut out, so that a collapsed duplication cannot bridge it | 13 points less in order, and no fewer fusions |
+| 3 or 14 bits for short parts | 79.6/66.3/0.83 and 78.0/66.0/0.62, for 78.8/66.3/0.70 |
+
+**What is left.** Two of the 12 ordinary cases still put an arm into a wrong chromosome, against two before. In the one that was traced, contigs of about 60 kb touch both, as a collapsed duplication would.
+Cutting such contigs out by their depth would be the thing to try. The heterozygous sample with HindIII stays bad, at 35/23/18.
+In yeast the right telomere of XV and the left one of XVI have 13 contacts within 250 kb, and true joins 13 to 18. No rule on those contacts can refuse the one and keep the others.
+The contigs of `cereal` from pairs cover 83.5% of it, and 0.18% is wrong within them, so 80% right is near their limit.

@@ -176,6 +176,7 @@ fn course(context: &Context, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
         cleans: !context.options.unitigs,
         uses_pairs,
         long_per_mille: long_reads::per_mille(context),
+        orders: context.has_hic(),
         ..Course::default()
     }
 }

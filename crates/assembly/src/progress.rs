@@ -40,6 +40,8 @@ pub struct Course {
     pub compares: bool,
     /// Whether long reads are assembled alone, by their tokens. There are then no rounds.
     pub has_tokens: bool,
+    /// Whether contigs are ordered into chromosomes, by Hi-C or as a job of its own. A relative adds little to an assembly.
+    pub orders: bool,
 }
 
 const LONGEST_NAME: usize = 12;

@@ -200,6 +200,11 @@ impl Context<'_> {
             None => RoleReads { lanes: Vec::new(), source: self, split: None },
         }
     }
+
+    /// Whether any lane of the job was given as Hi-C.
+    pub fn has_hic(&self) -> bool {
+        self.reads.lanes.iter().any(|lane| lane.given_as == GivenAs::HiC)
+    }
 }
 
 impl RoleReads<'_> {

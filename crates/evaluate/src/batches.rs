@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use thresh_assembly::{Checkpoint, Context, Role};
 use thresh_exchange::{Interrupted, Post, Result, Sink, Team};
 use thresh_pool::{Pool, SpillCell};
-use thresh_reads::{Batch, InputError, Labels, for_each_spelt_batch, longest_window_bytes};
+use thresh_reads::{Batch, FastaSlice, InputError, Labels, Seams, Stamp, for_each_spelt_batch, longest_window_bytes};
 use thresh_shuffle::{self as shuffle, BucketLayout, Compact};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,12 +24,25 @@ pub type Refusal = String;
 /// The most new letters in a batch. What is known of its k-mers then takes a few megabytes.
 pub(crate) const MOST_LETTERS: usize = 1 << 20;
 
-/// A file of an assembly, which is the whole assembly unless that was left in parts.
+/// A plain file is read in slices of at least about so many batches.
+const SLICE_BATCHES: u64 = 256;
+
+/// A file of an assembly, or a slice of one. An assembly has several files only if it was left in parts.
 pub struct FastaFile {
     /// The number of the assembly, from 0.
     pub assembly: usize,
     /// Its path, if this node is the one to read it.
     pub path: Option<PathBuf>,
+    /// The number of the slice, and that of all slices of its file.
+    pub slice: [u64; 2],
+}
+
+impl FastaFile {
+    /// The slices that a file is worth, if there are so many threads to read it.
+    pub fn slices(path: &Path, batch_letters: usize, threads: usize) -> u64 {
+        let least = SLICE_BATCHES * batch_letters.clamp(1, MOST_LETTERS) as u64;
+        (FastaSlice::plain_bytes(path).unwrap_or(0) / least).clamp(1, threads as u64)
+    }
 }
 
 /// What a file has held. The summary of the checkpoint is a list of these.
@@ -81,7 +94,52 @@ impl From<InputError> for Stop {
     }
 }
 
-/// Reads each file on one node, in batches of at most `batch_letters`, and saves those all over the team under `key`.
+fn stamp_of(path: &Path) -> Result<Option<Stamp>> {
+    match Stamp::of(path).map_err(|error| InputError::unreadable(path, error)) {
+        Err(error) if error.is_disk_failure() => Err(Interrupted::Local(error.to_string())),
+        stamp => Ok(stamp.ok()),
+    }
+}
+
+/// The slice with this number among all, if this node reads it.
+fn own_slice(files: &[FastaFile], file: usize) -> Option<FastaSlice> {
+    let FastaFile { assembly, path, slice: [number, count] } = &files[file];
+    let is_first = file == 0 || files[file - 1].assembly != *assembly;
+    Some(FastaSlice { path: path.clone()?, number: *number, count: *count, is_first })
+}
+
+/// Gives the seams of each slice. It gives none for an assembly of one slice, or with a flaw in any. Its files are then read whole,
+/// so that an error can name its record. The whole team must call this.
+fn find_seams(context: &Context, files: &[FastaFile]) -> Result<Vec<Option<Seams>>> {
+    let (team, assemblies) = (context.team, || files.chunk_by(|one, next| one.assembly == next.assembly));
+    if assemblies().all(|it| it.len() == 1) {
+        return Ok(vec![None; files.len()]);
+    }
+    let are_shared = assemblies().flat_map(|it| std::iter::repeat_n(it.len() > 1, it.len()));
+    let own = are_shared.enumerate().filter(|it| it.1).filter_map(|(file, _)| Some((file, own_slice(files, file)?)));
+    let own = team.map(own.collect(), |(file, slice)| {
+        let advance = || {
+            context.progress.expect(1);
+            context.progress.advance();
+            team.check().map_err(Stop::Team)
+        };
+        match slice.ends(advance) {
+            Err(Stop::Team(cause)) => Err(cause),
+            Err(Stop::Input(error)) => Err(Interrupted::Local(error.to_string())),
+            Ok(ends) => Ok((file, ends)),
+        }
+    })?;
+    let (mut ends, mut seams) = (BTreeMap::from_iter(team.all_gather(own)?.into_iter().flatten()), Vec::new());
+    for count in assemblies().map(<[_]>::len) {
+        let end = seams.len() + count;
+        let found: Option<Vec<_>> = (seams.len()..end).map(|file| ends.remove(&file).flatten()).collect();
+        seams.extend(found.iter().flat_map(|it| Seams::of_all(it)).map(Some));
+        seams.resize(end, None);
+    }
+    Ok(seams)
+}
+
+/// Reads each file or slice on one node, in batches of at most `batch_letters`, and saves those all over the team under `key`.
 /// Those of the first `spelt` assemblies have their [`Labels::spelling`].
 pub fn save(
     context: &Context,
@@ -91,16 +149,14 @@ pub fn save(
     spelt: usize,
 ) -> Result<Result<Checkpoint, Refusal>> {
     let team = context.team;
-    let read = |post: &Post, file: usize, path: &PathBuf| {
-        let mut extent = Extent { assembly: files[file].assembly, ..Extent::default() };
-        let version = || match thresh_reads::Stamp::of(path).map_err(|error| InputError::unreadable(path, error)) {
-            Err(error) if error.is_disk_failure() => Err(Interrupted::Local(error.to_string())),
-            stamp => Ok(stamp.ok()),
-        };
-        let before = version()?;
+    let own = (0..files.len()).filter_map(|file| Some((file, own_slice(files, file)?)));
+    let own = own.map(|(file, slice)| Ok((file, stamp_of(&slice.path)?, slice))).collect::<Result<Vec<_>>>()?;
+    let seams = find_seams(context, files)?;
+    let read = |post: &Post, file: usize, before: Option<Stamp>, slice: &FastaSlice| {
+        let (mut extent, path) = (Extent { assembly: files[file].assembly, ..Extent::default() }, &slice.path);
         let _window = team.pool().reserve(longest_window_bytes(path, &|| true) as usize)?;
-        let is_spelt = files[file].assembly < spelt;
-        let read = for_each_spelt_batch(path, batch_letters.clamp(1, MOST_LETTERS), is_spelt, |labels, batch| {
+        let (batch_letters, is_spelt) = (batch_letters.clamp(1, MOST_LETTERS), files[file].assembly < spelt);
+        let deliver = |labels: Labels, batch: Batch| {
             let ordinal = extent.batches;
             extent.batches += 1;
             extent.letters += batch.summary().bases - labels.repeated as u64;
@@ -110,19 +166,24 @@ pub fn save(
             context.progress.advance();
             let tag = (ordinal * files.len() + file) as u64;
             post.send((file + ordinal) % team.size(), tag, &part).map_err(Stop::Team)
-        });
+        };
+        let read = match seams[file].clone() {
+            Some(seams) => slice.for_each_batch(seams, (batch_letters, is_spelt), deliver),
+            None if slice.number == 0 => for_each_spelt_batch(path, batch_letters, is_spelt, deliver),
+            None => Ok(()),
+        };
         match read {
             Err(Stop::Team(cause)) => Err(cause),
             Err(Stop::Input(error)) if !error.is_bad_content() => Err(Interrupted::Local(error.to_string())),
             Err(Stop::Input(error)) => Ok(Err(error.to_string())),
-            Ok(()) if version()? != before => {
+            Ok(()) if stamp_of(path)? != before => {
                 Ok(Err(format!("{} changed while it was being read; run again once it is complete", path.display())))
             }
             Ok(()) => Ok(Ok(extent)),
         }
     };
-    let own = files.iter().enumerate().filter_map(|(file, it)| Some((file, it.path.as_ref()?))).collect();
-    let (own, parts) = exchange(team, |post| team.map(own, |(file, path)| Ok((file, read(post, file, path)?))))?;
+    let (own, parts) =
+        exchange(team, |post| team.map(own, |(file, before, slice)| Ok((file, read(post, file, before, &slice)?))))?;
     let all: BTreeMap<_, _> = team.all_gather(own)?.into_iter().flatten().collect();
     assert_eq!(all.len(), files.len(), "each file has a reader");
     let summary = match all.into_values().collect::<Result<Vec<Extent>, Refusal>>() {

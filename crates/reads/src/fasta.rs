@@ -11,12 +11,13 @@ use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::compression::Decompressed;
 use crate::error::{Cause, InputError};
+use crate::fasta_slice::{Begun, Seams};
 use crate::parse::{Format, Parser};
 use crate::spelling::Spelling;
 use crate::window::{WINDOW_BYTES, Window};
 
 /// A batch repeats at most this many letters. Every k-mer is then whole in some batch.
-const OVERLAP: usize = thresh_dna::GREATEST_K - 1;
+pub(crate) const OVERLAP: usize = thresh_dna::GREATEST_K - 1;
 
 /// Says which sequences the reads of a batch are pieces of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,10 +95,21 @@ pub fn for_each_spelt_batch<E: From<InputError>>(
     path: &Path,
     batch_letters: usize,
     is_spelt: bool,
-    mut deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
+    deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
 ) -> Result<(), E> {
     let in_file = |cause: Cause| cause.in_file(&path.display().to_string());
     let text = crate::open_from_start(path).map_err(Cause::from).and_then(Decompressed::new).map_err(in_file)?;
+    for_each_batch_of(text, (Seams::default(), false), (batch_letters, is_spelt), in_file, deliver)
+}
+
+/// The same for the text of a slice. If that `is_inner`, its first record stands for the letters before its first header.
+pub(crate) fn for_each_batch_of<E: From<InputError>>(
+    text: Decompressed,
+    (Seams { mut before, is_cut }, mut is_inner): (Seams, bool),
+    (batch_letters, is_spelt): (usize, bool),
+    in_file: impl Fn(Cause) -> InputError + Copy,
+    mut deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
+) -> Result<(), E> {
     let mut buffer = vec![0; WINDOW_BYTES];
     let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer)).map_err(in_file)?;
     let (mut labels, mut builder, mut letters) = (Labels::default(), BatchBuilder::default(), Vec::new());
@@ -111,10 +123,14 @@ pub fn for_each_spelt_batch<E: From<InputError>>(
             return Err(in_file(Cause::NotFasta).into());
         }
         parser.begin_record().map_err(in_file)?;
-        let name = String::from_utf8_lossy(parser.name()).into_owned();
+        let mut name = String::from_utf8_lossy(parser.name()).into_owned();
         // `letters` holds those of the sequence from `start` on, of which `repeated` have been delivered.
         let (mut start, mut repeated) = (0, 0);
         letters.clear();
+        if let Some(Begun { name: begun, letters: count, last }) = before.take() {
+            (name, start, repeated, letters) = (begun, count - last.len() as u64, last.len(), last);
+            labels = Labels { start, repeated, ..labels };
+        }
         while parser.fasta_letters(&mut letters).map_err(in_file)? {
             while letters.len() > repeated + room {
                 let end = repeated + room;
@@ -127,10 +143,16 @@ pub fn for_each_spelt_batch<E: From<InputError>>(
                 (labels, room) = (Labels { start, repeated, ..Labels::default() }, batch_letters);
             }
         }
-        push(&mut builder, &mut labels, &letters);
-        room = room.saturating_sub(letters.len() - repeated + name.len() + size_of::<String>());
-        labels.names.push(name);
-        if room == 0 || parser.is_at_end().map_err(in_file)? {
+        let is_last = parser.is_at_end().map_err(in_file)?;
+        // A header that ends a slice is left to the slice that has its letters.
+        let may_be_void = std::mem::take(&mut is_inner) || is_last && is_cut;
+        if !(may_be_void && letters.is_empty()) {
+            push(&mut builder, &mut labels, &letters);
+            room = room.saturating_sub(letters.len() - repeated + name.len() + size_of::<String>());
+            labels.names.push(name);
+            labels.is_cut = is_last && is_cut;
+        }
+        if room == 0 || is_last && !labels.names.is_empty() {
             deliver(std::mem::take(&mut labels), builder.finish(false))?;
             room = batch_letters;
         }

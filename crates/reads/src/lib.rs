@@ -34,6 +34,7 @@ mod error;
 #[cfg(target_arch = "x86_64")]
 mod fast_path;
 mod fasta;
+mod fasta_slice;
 mod feeders;
 mod file_names;
 mod foreign;
@@ -80,6 +81,7 @@ pub use checksums::Checksums;
 pub use compression::{LONGEST_ZSTD_WINDOW_BYTES, is_ending_of_compression, is_named_like_frames};
 pub use error::{AlignmentError, Cause, Damage, InputError, MateError, Place};
 pub use fasta::{Labels, first_lengths, for_each_fasta_batch, for_each_spelt_batch, fullest_batch};
+pub use fasta_slice::{Ends, FastaSlice, Seams};
 pub use file_names::{is_named_like_orphans, mate_file_names, numbered_file_names};
 pub use glued::{Glued, JointSample};
 pub use gzip::PARALLEL_GZIP_THREADS;

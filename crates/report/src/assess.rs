@@ -146,7 +146,7 @@ impl Run {
         (inward < LEAST_GOOD_INWARD_PERCENT).then(|| {
             format!(
                 "the mates of {}% of the placed pairs lie far from each other or face outwards, and may make false joins; \
-                 check that the library has few chimeras, and that no Hi-C or long-insert pairs are among its reads",
+                 check that the library has few chimeras, and give any Hi-C with --hic and mate pairs with --mate-pairs",
                 100 - inward
             )
         })

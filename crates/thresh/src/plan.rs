@@ -4,6 +4,7 @@
 //! nodes use. Without files it takes a size and a coverage.
 
 use std::io::{Write, stdout};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rayon::prelude::*;
@@ -13,6 +14,7 @@ use thresh_dna::Stretches;
 use thresh_exchange::{Grid, Routing};
 use thresh_reads::Lane;
 use thresh_rules::Options;
+use thresh_rules::chromosomes::regions::Bounds;
 use thresh_table::Sample;
 
 use crate::allocation::Bound;
@@ -164,7 +166,9 @@ fn parse_heterozygosity(text: &str) -> Result<f64, &'static str> {
 
 pub fn run(args: &Args) -> Result<()> {
     args.assembly.use_cram_reference();
-    let (paths, options) = (args.assembly.paths()?, args.options()?);
+    let (mut paths, options) = (args.assembly.paths()?, args.options()?);
+    let first_hic = 2 * args.assembly.mate_pairs.len();
+    let hic = Vec::from_iter(paths.drain(first_hic..first_hic + 2 * args.assembly.evidence.hic.len()));
     let (sizes, mut genome) = if let Some((coverage, size)) = args.coverage.zip(options.genome_size) {
         ensure!(paths.is_empty(), "--coverage is for a plan without reads; leave out one or the other");
         let bases = coverage * size as f64;
@@ -183,7 +187,7 @@ pub fn run(args: &Args) -> Result<()> {
         (sizes, genome)
     };
     genome.heterozygosity = args.heterozygosity.unwrap_or(genome.heterozygosity);
-    let plan = Plan::new(args, &sizes, genome)?;
+    let plan = Plan::new(args, &sizes, genome, Ordering::of(args, &hic)?)?;
     let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.describe() };
     Ok(stdout().write_all(format!("{text}\n").as_bytes())?)
 }
@@ -193,8 +197,31 @@ fn counted<'a>(args: &Args, sizes: &'a [InputSize]) -> &'a [InputSize] {
     Some(&sizes[..sizes.len() - args.assembly.paths_of_long_reads()]).filter(|it| !it.is_empty()).unwrap_or(sizes)
 }
 
+/// What Hi-C and a relative add to a job. The factors are those of journal/chromosomes.md.
+struct Ordering {
+    hic_bases: u64,
+    /// The packed bytes of both, of which each copy is saved.
+    saved_bytes: u64,
+    sent_bytes: u64,
+    cpu_seconds: f64,
+}
+
+impl Ordering {
+    fn of(args: &Args, hic: &[PathBuf]) -> Result<Self> {
+        let sizes: Vec<_> = hic.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
+        let hic_bases: u64 = sizes.iter().map(InputSize::bases).sum();
+        let letters = args.assembly.evidence.relative.as_deref().map_or(0, inputs::likely_letters);
+        Ok(Self {
+            hic_bases,
+            saved_bytes: sizes.iter().map(InputSize::packed_bytes).sum::<u64>() + letters / 4,
+            sent_bytes: hic_bases * 3 / 2 + letters * 3,
+            cpu_seconds: (30.0 * hic_bases as f64 + 20.0 * letters as f64) / 1e9,
+        })
+    }
+}
+
 impl Plan {
-    fn new(args: &Args, sizes: &[InputSize], genome: Genome) -> Result<Self> {
+    fn new(args: &Args, sizes: &[InputSize], genome: Genome, ordering: Ordering) -> Result<Self> {
         let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.options()?);
         let needs = match args.count {
             true => genome.needs_of_table(options.ks[0], options.min_count == Some(1)),
@@ -234,8 +261,11 @@ impl Plan {
         let workload = |nodes| workload_with(nodes, threads);
         // A node checks its memory before it has read anything, and takes half of the text to be bases.
         let likely_bases = bases.max(sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / 2);
-        let least =
-            |nodes| Workload { bases: likely_bases, ..workload(nodes) }.minimum() + genome.unspillable_bytes(bases);
+        let least = |nodes| {
+            Workload { bases: likely_bases, ..workload(nodes) }.minimum()
+                + genome.unspillable_bytes(bases)
+                + Bounds::USUAL.most_bytes(ordering.hic_bases)
+        };
         let liked = |nodes| workload(nodes).liked().max(least(nodes));
         let fewest = |need: &dyn Fn(usize) -> u64| (1..=MOST_NODES).find(|&nodes| need(nodes) <= memory);
         let fewest_nodes = fewest(&least).with_context(|| {
@@ -249,15 +279,15 @@ impl Plan {
             None => fewest(&liked).unwrap_or(fewest_nodes).max(FEWEST_NODES),
         };
         let copies = |nodes: usize| nodes.min(args.copies.into()) as u64;
-        let packed: u64 = sizes.iter().map(InputSize::packed_bytes).sum();
-        let besides = (bases as f64 * needs.disk) as u64;
+        let packed: u64 = sizes.iter().map(InputSize::packed_bytes).sum::<u64>() + ordering.saved_bytes;
+        let besides = (bases as f64 * needs.disk) as u64 + u64::from(args.copies) * ordering.saved_bytes;
         let disk_bytes = most_saved(sizes, batch_bytes, nodes, copies(nodes))
             + besides / nodes as u64
             + workload(nodes).spilled(memory);
         let local = default_nodes(threads, memory).min(threads);
         let (of_local, share) = (workload_with(local, threads.div_ceil(local)), memory / local as u64);
         let lacking = local as u64 * of_local.spilled(share);
-        let cpu_seconds = bases as f64 * needs.cpu_nanoseconds / 1e9;
+        let cpu_seconds = bases as f64 * needs.cpu_nanoseconds / 1e9 + ordering.cpu_seconds;
         let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| {
             let saved: u64 = sizes.iter().map(|it| it.saved_bytes(batch_bytes)).sum();
             let (kept, liked) = (copies(local) * saved + besides, local as u64 * of_local.liked_pool_bytes());
@@ -266,7 +296,8 @@ impl Plan {
             let seconds = (moved_bytes as f64 / args.disk_speed as f64).max(cpu_seconds / threads as f64);
             OneHost { disk_bytes: kept + lacking, spilled_bytes, moved_bytes, disk_speed: args.disk_speed, seconds }
         });
-        let to_owners = bases as f64 * share_sent * needs.traffic * mean_hops(&workload(nodes));
+        let to_owners =
+            (bases as f64 * share_sent * needs.traffic + ordering.sent_bytes as f64) * mean_hops(&workload(nodes));
         Ok(Self {
             bases,
             counted_bases: counted(args, sizes).iter().map(InputSize::bases).sum(),

@@ -44,7 +44,7 @@ struct Corrected {
 
 /// Assembles such reads, unless they are too noisy. The whole team must call this.
 pub fn assemble_hifi(context: &Context) -> Result<Result<Finished, TooNoisy>> {
-    context.progress.set_course(Course { has_tokens: true, ..Course::default() });
+    context.progress.set_course(Course { has_tokens: true, orders: context.has_hic(), ..Course::default() });
     let mut stage = Stage::first(context, ()).then("cut", (), |()| cut(context)).checkpoint(save, load);
     for (round, phase) in hifi::ROUNDS.into_iter().zip(CORRECT) {
         stage = stage.then("correct", round, move |it| correct(context, it, round, phase)).checkpoint(save, load);

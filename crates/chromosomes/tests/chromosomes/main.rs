@@ -164,6 +164,27 @@ fn hic_cuts_a_misjoin_and_a_relative_only_names_and_turns_the_chromosomes() {
 }
 
 #[test]
+fn a_chromosome_that_the_relative_lacks_does_not_take_the_name_of_one_that_has_its_tip() {
+    let mut sample = Sample::new(14, &[900_000, 600_000], 900_000..900_001);
+    let mut relative = sample.relative(0.003);
+    let tip = relative.remove(0).1.split_off(750_000);
+    relative[0].1.extend(tip);
+    let libraries = vec![sample.hic(30_000)];
+    let found = whole_chromosomes(&sample, &ordered(&sample, libraries, Some(relative), Bounds::USUAL));
+    assert_eq!(Vec::from_iter(found.iter().map(|it| (&*it.0, it.1))), [("ctg_scf1", 0), ("chr2", 1)]);
+}
+
+#[test]
+fn a_folded_chromosome_is_joined_across_its_gap_and_not_at_its_telomeres() {
+    let mut sample = Sample::new(13, &[1_000_000; 6], 1_000_000..1_000_001);
+    sample.lose(150_000..250_000);
+    let library = [sample.hic(110_000), vec![sample.folded(28_000)]].concat();
+    let given = reference::Given { libraries: vec![library], ..Default::default() };
+    let result = reference::scaffold(&sample.contigs, &given, Bounds::USUAL, &Options::DEFAULT);
+    assert_eq!(whole_chromosomes(&sample, &result).len(), 6);
+}
+
+#[test]
 fn a_relative_orders_the_contigs_and_lists_one_that_disagrees() {
     let mut sample = usual_sample(4);
     sample.mark_letters();

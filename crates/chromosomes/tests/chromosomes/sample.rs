@@ -78,6 +78,14 @@ impl Sample {
         (self.contigs.last().unwrap().0.clone(), place)
     }
 
+    /// Replaces the one contig of the first chromosome by two, which lack some of its bases.
+    pub fn lose(&mut self, bases: Range<usize>) {
+        self.contigs.retain(|(name, _)| self.origins[name][0].chromosome != 0);
+        for bases in [0..bases.start, bases.end..self.chromosomes[0].len()] {
+            self.add_contig(vec![Origin { chromosome: 0, bases, is_reversed: false }]);
+        }
+    }
+
     /// Gives every third contig a run in lower case, one of N and an IUPAC letter, and adds a sequence without letters.
     pub fn mark_letters(&mut self) {
         for (_, letters) in self.contigs.iter_mut().step_by(3) {
@@ -122,6 +130,23 @@ impl Sample {
             }
         }
         pairs.chunks(3000).map(|pairs| Batch::from_pairs(pairs.iter().cloned(), false)).collect()
+    }
+
+    /// Pairs of places that are about as far from their telomeres, in chromosomes of one length. A third are of one chromosome.
+    pub fn folded(&mut self, count: usize) -> Batch {
+        let last = self.chromosomes[0].len() - READ_LEN;
+        let pairs = std::iter::repeat_with(|| {
+            let (own, place) = self.anywhere();
+            let other = if self.rng.u8(..3) == 0 { own } else { self.anywhere().0 };
+            let level = if other != own && self.rng.bool() { place } else { last.checked_sub(place)? };
+            let near =
+                (level + self.rng.usize(..last / 5)).checked_sub(last / 10).filter(|&it| it.max(place) <= last)?;
+            Some(
+                [(own, place), (other, near)]
+                    .map(|(chromosome, at)| self.chromosomes[chromosome][at..at + READ_LEN].to_vec()),
+            )
+        });
+        Batch::from_pairs(pairs.flatten().take(count), false)
     }
 
     pub fn hic(&mut self, count: usize) -> Vec<Batch> {

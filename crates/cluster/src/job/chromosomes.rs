@@ -2,7 +2,7 @@
 //!
 //! A relative, and the contigs of `thresh scaffold`, are read and saved as the assemblies of an [evaluation](super::evaluate) are.
 
-use thresh_assembly::{Checkpoint, Context, Finished, Phase};
+use thresh_assembly::{Checkpoint, Context, Course, Finished, Phase};
 use thresh_chromosomes::{Genome, Given, Libraries, Step, VisitBatch};
 use thresh_evaluate::Batches;
 use thresh_exchange::Result;
@@ -33,8 +33,7 @@ pub(super) fn of_assembly(
     keys: &mut SavedAssemblies,
     reads: &Reads,
 ) -> Result<Option<Ordered>> {
-    let has_hic = stages.reads.lanes.iter().any(|lane| lane.given_as == GivenAs::HiC);
-    if !has_hic && reader.is_none() || finished.sequences.contigs.names().total() == 0 {
+    if !stages.has_hic() && reader.is_none() || finished.sequences.contigs.names().total() == 0 {
         return Ok(None);
     }
     stages.progress.begin_stage(STAGE);
@@ -54,6 +53,7 @@ pub(super) fn scaffold(
     keys: &mut SavedAssemblies,
     reads: &Reads,
 ) -> Result<()> {
+    stages.progress.set_course(Course { orders: true, ..Course::default() });
     stages.enter(0, READ);
     let (saved, assemblies) = reader.find_or_save(stages, keys, 1)?;
     let (contigs, name) = load(stages, reader, &saved, 0)?;

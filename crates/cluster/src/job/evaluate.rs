@@ -22,6 +22,9 @@ use crate::protocol::messages::State;
 use crate::provenance::{AssemblyVersion as Version, Provenance};
 use crate::task::EvaluationSpec;
 
+/// A file has no more slices than so many for each node.
+const MOST_READING_THREADS: usize = 4;
+
 pub(super) struct Evaluator<'a> {
     pub member: &'a Member,
     pub reporter: &'a Reporter,
@@ -98,7 +101,7 @@ impl Evaluator<'_> {
         self.member.team.map(parts.collect(), check).map(drop)
     }
 
-    /// Gives each file to the member that sees it and has the fewest. If no member sees some file, it says which.
+    /// Gives each file, or each slice of a plain one, to the member that sees it and has the fewest. If no member sees some file, it says which.
     fn assign_readers(&self) -> Result<Result<(Vec<FastaFile>, Versions), String>> {
         let (team, mut files, mut all_versions) = (&*self.member.team, Vec::new(), Vec::new());
         let mut loads = vec![0; team.size()];
@@ -108,7 +111,11 @@ impl Evaluator<'_> {
             let seen =
                 own.as_ref().map(|(version, paths)| (*version, Vec::from_iter(paths.iter().map(Option::is_some))));
             let doubts_stamp = seen.is_some() && Stamp::may_hide_edit(path);
-            let (seen, doubts): (Vec<_>, Vec<_>) = team.all_gather((seen, doubts_stamp))?.into_iter().unzip();
+            let threads = team.size() * team.threads().min(MOST_READING_THREADS);
+            let is_whole = matches!(seen, Some((Version::File(_), _)));
+            let slices = if is_whole { FastaFile::slices(path, self.spec.batch_letters, threads) } else { 1 };
+            let (seen, (doubts, slices)): (Vec<_>, (Vec<_>, Vec<_>)) =
+                team.all_gather((seen, (doubts_stamp, slices)))?.into_iter().unzip();
             let seen: Vec<_> = (0..).zip(seen).filter_map(|(rank, it)| Some((rank, it?))).collect();
             let Some((first, (_, parts))) = seen.first() else {
                 return Ok(Err(format!("no node can read {}: bring back a host that has it", path.display())));
@@ -126,14 +133,16 @@ impl Evaluator<'_> {
                 known.extend(team.all_reduce(digest, Option::or)?);
             }
             all_versions.push(known);
-            for part in 0..parts.len() {
+            // Copies with the same content may be compressed on some hosts.
+            let count = seen.iter().map(|&(rank, _)| slices[rank]).min().unwrap_or(1);
+            for (part, slice) in (0..parts.len()).flat_map(|part| (0..count).map(move |slice| (part, slice))) {
                 let readers = seen.iter().filter(|(_, (_, sees))| sees[part]).map(|&(rank, _)| rank);
                 let Some(reader) = readers.min_by_key(|&rank| loads[rank]) else {
                     return Ok(Err(format!("no node has part {part} of {}: bring back its hosts", path.display())));
                 };
                 loads[reader] += 1;
                 let path = own.as_ref().filter(|_| reader == team.rank()).and_then(|(_, paths)| paths[part].clone());
-                files.push(FastaFile { assembly, path });
+                files.push(FastaFile { assembly, path, slice: [slice, count] });
             }
         }
         self.has_compared.store(true, Relaxed);

@@ -94,19 +94,29 @@ impl Decay {
         self.0[class_of(distance as u64)]
     }
 
+    /// All contacts between two sequences of these lengths, if they are joined.
+    pub fn contacts_across(&self, lens: [i64; 2]) -> f64 {
+        pairs_across(lens, lens[0] + lens[1]).map(|(class, _, pairs)| self.0[class] * pairs).sum()
+    }
+
     /// The gain of a true join between sequences of these lengths, and that of contacts at a rate of one.
     pub fn across(&self, lens: [i64; 2], window: Window) -> [f64; 2] {
-        let (both, mut sums) = (lens[0] + lens[1], [0.0; 2]);
-        let farthest = window.width.min(both);
-        for class in 0..=class_of(farthest as u64) {
-            let (low, high) = (start_of(class) as i64, farthest.min(start_of(class + 1) as i64));
-            let middle = (low + high) / 2;
-            let pairs = (high - low) as f64 * middle.min(lens[0]).min(lens[1]).min(both - middle) as f64;
+        pairs_across(lens, window.width).fold([0.0; 2], |sums, (class, middle, pairs)| {
             let gain = pairs * window.gain(middle) as f64;
-            sums = [sums[0] + self.0[class] * gain, sums[1] + gain];
-        }
-        sums
+            [sums[0] + self.0[class] * gain, sums[1] + gain]
+        })
     }
+}
+
+/// Each class of distances up to the farthest, with its middle and its pairs of places across a join.
+fn pairs_across(lens: [i64; 2], farthest: i64) -> impl Iterator<Item = (usize, i64, f64)> {
+    let both = lens[0] + lens[1];
+    let farthest = farthest.min(both);
+    (0..=class_of(farthest as u64)).map(move |class| {
+        let (low, high) = (start_of(class) as i64, farthest.min(start_of(class + 1) as i64));
+        let middle = (low + high) / 2;
+        (class, middle, (high - low) as f64 * middle.min(lens[0]).min(lens[1]).min(both - middle) as f64)
+    })
 }
 
 /// The distances within which contacts count.

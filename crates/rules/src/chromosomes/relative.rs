@@ -107,6 +107,8 @@ pub struct Match {
     pub is_reversed: bool,
     /// Whether a long stretch of it lies elsewhere, or on the other strand.
     pub disagrees: bool,
+    /// About how many of its bases lie there, by the share of its seeds that do.
+    pub bases: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -171,6 +173,7 @@ pub fn place(piece: &Range<Position>, shared: &mut [Shared], guides: &[Guide], k
         });
     let near: usize = runs.iter().filter(|run| !is_elsewhere(run)).map(|run| run.hits.len()).sum();
     let seeds: u64 = shared.iter().map(|it| if it.is_found() { 1 } else { LACKED_ONE_IN }).sum();
-    let is_akin = USUAL_SHARE_PARTS * near as f64 >= kinship.shared() * seeds as f64;
-    (best.bases >= 2 * k && is_clear && is_akin).then_some(Match { guide, middle, is_reversed, disagrees })
+    let share = (near as f64 / (kinship.shared() * seeds as f64)).min(1.0);
+    let (is_akin, bases) = (USUAL_SHARE_PARTS * share >= 1.0, (share * len as f64) as u64);
+    (best.bases >= 2 * k && is_clear && is_akin).then_some(Match { guide, middle, is_reversed, disagrees, bases })
 }

@@ -202,7 +202,7 @@ impl Strands {
     pub fn add(&mut self, component: &Component) {
         if let Some(found) = component.in_relative {
             let strand = usize::from(found.is_reversed != component.is_reversed());
-            self.0.entry(found.guide).or_default()[strand] += component.len();
+            self.0.entry(found.guide).or_default()[strand] += found.bases;
         }
     }
 }
@@ -288,11 +288,13 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Each guide gives its name to the chromosome that has the most bases in it, if those are a quarter of that chromosome's.
+    /// Each guide gives its name to the chromosome that has the most bases in it, if those are a quarter of that chromosome's,
+    /// or if the guide has made it.
     pub fn new(options: &Options, evidence: Evidence, chromosomes: &[Section], guides: &[Guide]) -> Self {
         let mut heirs = BTreeMap::new();
         for (number, section) in (0..).zip(chromosomes.iter().filter(|it| it.totals.scaffolds > 0)) {
-            if let Some((guide, bases)) = section.guide.filter(|it| 4 * it.1 >= section.totals.bases()) {
+            let is_akin = |it: &(usize, u64)| evidence == Evidence::Relative || 4 * it.1 >= section.totals.bases();
+            if let Some((guide, bases)) = section.guide.filter(is_akin) {
                 let heir = heirs.entry(guide).or_insert((0, 0));
                 *heir = (bases, number).max(*heir);
             }

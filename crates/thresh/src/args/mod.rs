@@ -81,7 +81,7 @@ pub struct Assembly {
 
     /// The two files of one library of mate pairs, with inserts of 2 to 20 kb, for the scaffolds. Give it once for each library
     #[arg(long, value_name = "R1,R2", value_parser = parse_two_files)]
-    mate_pairs: Vec<[PathBuf; 2]>,
+    pub mate_pairs: Vec<[PathBuf; 2]>,
 
     /// HiFi or Nanopore reads of the same sample, separated by commas. They join the contigs, for which 3x to 7x is enough
     #[arg(long, value_name = "FILES", value_delimiter = ',')]

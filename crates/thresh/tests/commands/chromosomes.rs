@@ -101,6 +101,38 @@ fn hifi_reads_and_hic_become_chromosomes_in_one_command() {
 }
 
 #[test]
+fn scaffolds_in_parts_and_a_file_in_slices_are_read_as_a_whole_file_is() {
+    let sandbox = Sandbox::new();
+    simulate(&sandbox, "reads", "--genome-size 4M --coverage 0");
+    write_contigs(&sandbox, 50_000);
+    sandbox.run(&format!("scaffold -t 3 --nodes 1 --assembly contigs.fa {RELATIVE} -o whole"));
+    sandbox.run(&format!("scaffold -t 3 --nodes 3 --parts --assembly contigs.fa {RELATIVE} -o parts"));
+    sandbox.write("packed.fa.gz", gzip(sandbox.read("whole/scaffolds.fa").as_bytes()));
+    let job = "scaffold -t 4 --nodes 2 --batch-size 16K --assembly contigs.fa --prefix again --relative";
+    sandbox.run(&format!("{job} packed.fa.gz -o expected"));
+    for folder in ["whole", "parts"] {
+        sandbox.run(&format!("{job} {folder}/scaffolds.fa -o along-{folder}"));
+        assert_same_scaffolds(&sandbox, &format!("along-{folder}"), "expected");
+    }
+    assert!(sandbox.json("expected/run.json")["chromosomes"]["joins"].as_u64() > Some(70));
+}
+
+#[test]
+fn a_plan_counts_hic_and_a_relative_but_not_as_coverage() {
+    let sandbox = Sandbox::new();
+    simulate(&sandbox, "reads", "--genome-size 600k --coverage 20 --hic 20");
+    let plan = |more: &str| -> Value {
+        let words = format!("plan -t 2 -m 2G --nodes 3 --json --genome-size 600k reads/L1_R1.fq reads/L1_R2.fq {more}");
+        serde_json::from_slice(&sandbox.command(&words).output().unwrap().stdout).unwrap()
+    };
+    let (plain, with_hic, along) = (plan(""), plan(HIC), plan(RELATIVE));
+    for (plan, name) in [&with_hic, &along].into_iter().flat_map(|it| [(it, "cpu_seconds"), (it, "sent_bytes")]) {
+        assert!(plan[name].as_f64() > plain[name].as_f64() && plan["genome"] == plain["genome"], "{plan} {plain}");
+    }
+    assert!(with_hic["least_memory_bytes"].as_u64() > plain["least_memory_bytes"].as_u64());
+}
+
+#[test]
 fn only_one_host_needs_to_name_the_hic() {
     let sandbox = Sandbox::new();
     simulate(&sandbox, "reads", "--genome-size 600k --coverage 0 --long-reads hifi --long-coverage 12 --hic 25");

@@ -5,6 +5,7 @@
 //! or two. And only a true join has [wings](super::wings).
 
 use super::Expected;
+use super::audit::Audit;
 use super::layout::Layout;
 use super::wings::Wings;
 use crate::chromosomes::decay::{Decay, Window};
@@ -34,6 +35,8 @@ pub(super) struct Pass<'a> {
     pub least_len: i64,
     /// The N50 of the scaffolds before their weak joins were cut.
     pub typical_len: i64,
+    /// What else is known, once there is a draft of the chromosomes.
+    pub audit: Option<&'a Audit>,
 }
 
 /// Two ends, and how well their contacts fit a join.
@@ -60,9 +63,9 @@ impl Layout<'_> {
                 highest.sort_by(|one, other| other.total_cmp(one));
             }
         }
-        let mut candidates = Vec::new();
+        let (mut candidates, mut judge) = (Vec::new(), pass.audit.map(|audit| audit.judge(self, &wings)));
         for (ways, expected) in pairs {
-            let judged = ways.map(|way| match are_long(&way) && way.score < SURE_RATIO {
+            let mut judged = ways.map(|way| match are_long(&way) && way.score < SURE_RATIO {
                 true => {
                     let score =
                         self.weak_score(way, expected, way.ends.map(|end| highest[end.number() as usize][2]), &wings);
@@ -70,6 +73,9 @@ impl Layout<'_> {
                 }
                 false => (way, way.score > 0.0 && way.score * expected.gain >= expected.least()),
             });
+            if let Some(judge) = &mut judge {
+                judged = std::array::from_fn(|at| judge(ways[at], judged[at].1));
+            }
             for (score, end) in
                 judged.iter().flat_map(|(way, _)| way.ends.map(|end| (way.score, end.number() as usize)))
             {

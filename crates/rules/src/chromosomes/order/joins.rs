@@ -28,7 +28,8 @@ impl Layout<'_> {
         // Long scaffolds go first, in narrower windows, where a weak but true join stands out from the contacts of telomeres.
         for (width, least_len) in [(width / 6, width / 2), (width * 2 / 5, width / 2), (width, least_len)] {
             for _ in 0..MOST_PASSES {
-                let more = self.join(Pass { window: self.window(width), decay, least_len, typical_len }, 0.0);
+                let more =
+                    self.join(Pass { window: self.window(width), decay, least_len, typical_len, audit: None }, 0.0);
                 joins += more;
                 if more * 200 <= joins {
                     break;
@@ -41,17 +42,10 @@ impl Layout<'_> {
     /// fused through a short scaffold that has touched the telomeres of both.
     pub(super) fn review(&mut self, window: Window) {
         let (decay, least_len, mut runs) = (&self.decay(), (window.width / 2).max(1), Vec::new());
-        let pass = Pass { window, decay, least_len, typical_len: self.n50() };
+        let pass = Pass { window, decay, least_len, typical_len: self.n50(), audit: None };
         for (number, scaffold @ Scaffold { parts, starts }) in self.scaffolds.iter().enumerate() {
-            let strengths = self.strengths(number, window);
-            let rated = (1..parts.len()).map(|rank| {
-                let expected = self.expected(decay, [starts[rank], scaffold.len() - starts[rank]], window);
-                (strengths[rank] as f64 / expected.gain.max(1.0), rank)
-            });
-            let mut weak = Vec::from_iter(rated.filter(|it| it.0 < FIRM_RATIO));
-            weak.sort_by(|one, other| one.0.total_cmp(&other.0));
             let mut cuts = BTreeMap::from([(0, 0), (scaffold.len(), parts.len())]);
-            for (_, rank) in weak {
+            for rank in self.weak_joins(number, window, decay, FIRM_RATIO) {
                 if cuts.range(starts[rank] - least_len + 1..starts[rank] + least_len).next().is_none() {
                     cuts.insert(starts[rank], rank);
                 }
@@ -61,8 +55,32 @@ impl Layout<'_> {
         self.settle(runs);
         let narrow = Pass { window: self.window(window.width / 3), ..pass };
         for (pass, least_score) in [(narrow, NARROW_SCORE), (pass, FIRST_SCORE), (pass, 0.0)] {
-            _ = (0..MOST_PASSES).find(|_| self.join(pass, least_score) == 0);
+            self.join_all(pass, least_score);
         }
+    }
+
+    /// Makes joins with a better score than the least, for as long as there are any.
+    pub(super) fn join_all(&mut self, pass: Pass, least_score: f64) {
+        _ = (0..MOST_PASSES).find(|_| self.join(pass, least_score) == 0);
+    }
+
+    /// The ranks after the joins of a scaffold with less than this share of the gain of a true one, from the weakest on.
+    pub(super) fn weak_joins(
+        &self,
+        number: usize,
+        window: Window,
+        decay: &Decay,
+        ratio: f64,
+    ) -> impl Iterator<Item = usize> + use<> {
+        let (scaffold @ Scaffold { parts, starts }, strengths) =
+            (&self.scaffolds[number], self.strengths(number, window));
+        let rated = (1..parts.len()).map(|rank| {
+            let expected = self.expected(decay, [starts[rank], scaffold.len() - starts[rank]], window);
+            (strengths[rank] as f64 / expected.gain.max(1.0), rank)
+        });
+        let mut weak = Vec::from_iter(rated.filter(|it| it.0 < ratio));
+        weak.sort_by(|one, other| one.0.total_cmp(&other.0));
+        weak.into_iter().map(|it| it.1)
     }
 
     fn cut_weak_joins(&mut self, window: Window, decay: &Decay) {

@@ -72,6 +72,8 @@ pub(super) struct Layout<'a> {
     pub spots: Vec<Spot>,
     /// How often the scaffolds have been divided into blocks.
     pub divisions: u64,
+    /// No block of this length is moved or turned.
+    pub longest_movable: i64,
 }
 
 impl<'a> Layout<'a> {
@@ -93,7 +95,8 @@ impl<'a> Layout<'a> {
         }
         let lens = parts.iter().map(|part| (part.end - part.start) as i64).collect();
         let (scaffolds, spots) = (Vec::new(), vec![Spot::default(); parts.len()]);
-        let mut layout = Self { setting, lens, links, first_links, scaffolds, spots, divisions: 0 };
+        let mut layout =
+            Self { setting, lens, links, first_links, scaffolds, spots, divisions: 0, longest_movable: i64::MAX };
         layout.settle((0..parts.len() as u32).map(|number| vec![Oriented { number, is_reversed: false }]));
         layout
     }
@@ -117,9 +120,8 @@ impl<'a> Layout<'a> {
     /// The contacts of a part, each as its place in this part's scaffold, the other part's spot, and its place in that scaffold.
     #[inline]
     pub fn contacts_of(&self, part: Oriented) -> impl Iterator<Item = (i64, &Spot, i64)> {
-        let number = part.number as usize;
-        let (own, links) = (self.spots[number], &self.links[self.first_links[number]..self.first_links[number + 1]]);
-        links.iter().map(move |link| {
+        let own = self.spots[part.number as usize];
+        self.links_of(part).iter().map(move |link| {
             let other = &self.spots[link.other as usize];
             (own.at(link.here), other, other.at(link.there))
         })
@@ -127,10 +129,29 @@ impl<'a> Layout<'a> {
 
     /// The same for a stretch of a scaffold.
     pub fn contacts_within(&self, number: usize, places: Range<i64>) -> impl Iterator<Item = (i64, &Spot, i64)> {
+        let parts = self.parts_within(number, &places).iter();
+        parts.flat_map(|&part| self.contacts_of(part)).filter(move |it| places.contains(&it.0))
+    }
+
+    /// The scaffold and the place that the far end of each of those has by other spots.
+    pub fn far_ends(&self, number: usize, places: Range<i64>, spots: &[Spot]) -> impl Iterator<Item = (usize, i64)> {
+        let parts = self.parts_within(number, &places).iter();
+        let links = parts.flat_map(|&part| self.links_of(part).iter().map(move |link| (part.number as usize, link)));
+        links.filter(move |(part, link)| places.contains(&self.spots[*part].at(link.here))).map(|(_, link)| {
+            let other = spots[link.other as usize];
+            (other.scaffold as usize, other.at(link.there))
+        })
+    }
+
+    fn parts_within(&self, number: usize, places: &Range<i64>) -> &[Oriented] {
         let Scaffold { parts, starts } = &self.scaffolds[number];
         let first = starts[1..].partition_point(|&end| end <= places.start);
-        let end = starts[..parts.len()].partition_point(|&start| start < places.end);
-        parts[first..end].iter().flat_map(|&part| self.contacts_of(part)).filter(move |it| places.contains(&it.0))
+        &parts[first..starts[..parts.len()].partition_point(|&start| start < places.end)]
+    }
+
+    #[inline]
+    fn links_of(&self, part: Oriented) -> &[Link] {
+        &self.links[self.first_links[part.number as usize]..self.first_links[part.number as usize + 1]]
     }
 
     /// The length of the scaffold in which the middle of all lies, if they are sorted by length.

@@ -9,12 +9,19 @@
 //! 3. It reverses and swaps neighbouring blocks (`turns`).
 //!
 //! The number of chromosomes is not needed: a join is made only if it has a fair share of the contacts of a true one, on
-//! top of what the ends of two chromosomes may have (`ends`). Last, all weak joins between long stretches are reviewed.
+//! top of what the ends of two chromosomes may have (`ends`). All weak joins between long stretches are then reviewed.
+//!
+//! That gives a draft of the chromosomes, by which each weak join is judged once more (`audit`). Last, the parts with few contacts
+//! are given to the chromosomes that those favour (`short`).
 
+mod audit;
+mod draft;
 mod ends;
 mod joins;
 mod layout;
 mod moves;
+mod short;
+mod territories;
 mod turns;
 mod wings;
 
@@ -36,6 +43,8 @@ pub const BYTES_PER_PART: usize = 400;
 const NEAREST_BASES: u64 = 1500;
 /// About a hundred contacts span a true join within a window of so many ends.
 const FIRST_WINDOW_ENDS: f64 = 3000.0;
+/// Short parts are given to chromosomes in a window that is so many times as wide as the last.
+const SHORT_WINDOWS: i64 = 6;
 /// The window grows no further once it is so many times as wide, and so many rounds are then left.
 const MOST_GROWTH: i64 = 8;
 const LAST_ROUNDS: usize = 3;
@@ -138,10 +147,16 @@ pub fn order(parts: &[Range<u64>], contacts: Vec<Contact>, setting: Setting) -> 
         }
     }
     layout.rejoin(width, least);
-    width = width.min(4 * first_width);
-    let window = layout.window(width.min(first_width.max(layout.n50() / SCAFFOLD_PARTS)));
-    layout.review(layout.window(width));
+    let reviewed = layout.window(width.min(4 * first_width));
+    let window = layout.window(reviewed.width.min(first_width.max(layout.n50() / SCAFFOLD_PARTS)));
+    layout.review(reviewed);
     if !setting.is_rough {
+        layout.turn_blocks(0, window);
+        layout.audit(window);
+        // The gain alone would join the telomeres of long parts again.
+        layout.longest_movable = window.width / 2;
+        layout.assign_short_parts(layout.window(SHORT_WINDOWS * width));
+        layout.move_blocks(0, window, &decay);
         layout.turn_blocks(0, window);
     }
     layout.seats(window, &layout.decay())

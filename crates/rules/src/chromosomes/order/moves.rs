@@ -102,7 +102,10 @@ impl Layout<'_> {
                 targets.sort_unstable_by_key(|it| (u64::from(it.scaffold) << 40) + it.place as u64);
                 let stay = Destination { scaffold: number, place: (start + end) / 2, is_reversed: false };
                 let block = Block { scaffold: number, places, targets: &targets };
-                let to = self.better_place(&block, window, decay).unwrap_or(stay);
+                let to = (block.len() < self.longest_movable)
+                    .then(|| self.better_place(&block, window, decay))
+                    .flatten()
+                    .unwrap_or(stay);
                 let mut parts = scaffold.parts[ranks].to_vec();
                 if to.is_reversed {
                     reverse(&mut parts);

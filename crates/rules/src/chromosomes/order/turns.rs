@@ -84,7 +84,9 @@ impl Layout<'_> {
             let mut start = 0;
             for first in 0..order.len() {
                 for end in first + 1..=order.len().min(first + LONGEST_RUN) {
-                    row.improve(&mut order[first..end], start, margin);
+                    if order[first..end].iter().all(|it| row.lens[it.number as usize] < self.longest_movable) {
+                        row.improve(&mut order[first..end], start, margin);
+                    }
                 }
                 start += row.lens[order[first].number as usize];
             }

@@ -41,7 +41,7 @@ impl Wings {
 }
 
 impl Layout<'_> {
-    pub(super) fn wings(&self, Pass { window, decay, least_len, typical_len }: Pass) -> Wings {
+    pub(super) fn wings(&self, Pass { window, decay, least_len, typical_len, .. }: Pass) -> Wings {
         let reach = (MOST_WINDOWS * window.width).min(typical_len / SCAFFOLD_PARTS);
         if reach < window.width {
             return Wings::default();

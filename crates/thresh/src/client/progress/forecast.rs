@@ -19,17 +19,12 @@ const PAIRING: [(&str, f64); 4] = [("anchor", 9.0), ("recruit", 5.0), ("extend",
 /// The long reads take so much for each thousandth of the other bases that they have, which makes 25 for 5x beside 40x.
 const SPANNING: (&str, f64) = ("span", 0.2);
 const COMPARING: [(&str, f64); 1] = [("compare", 15.0)];
+/// With 10x of Hi-C.
+const ORDERING: [(&str, f64); 3] = [("load", 2.0), ("place", 8.0), ("order", 10.0)];
 const PUBLISHING: [(&str, f64); 1] = [("publish", 3.0)];
 /// The phases of long reads that are assembled alone, after the reading.
-const WITH_TOKENS: [(&str, f64); 7] = [
-    ("cut", 8.0),
-    ("correct", 22.0),
-    ("recorrect", 15.0),
-    ("overlap", 15.0),
-    ("layout", 4.0),
-    ("consensus", 16.0),
-    ("publish", 3.0),
-];
+const WITH_TOKENS: [(&str, f64); 6] =
+    [("cut", 8.0), ("correct", 22.0), ("recorrect", 15.0), ("overlap", 15.0), ("layout", 4.0), ("consensus", 16.0)];
 /// A matrix has only one phase before it is published.
 const MERGING: Span = Span { before: 0.01, length: 0.9 };
 
@@ -64,8 +59,12 @@ impl Place<'_> {
             "sort" => COMPARING[0].0,
             name => name,
         };
-        if self.course.has_tokens {
-            let mut all = PREPARING[..2].iter().chain(&WITH_TOKENS).map(|&(name, share)| (name, share / 100.0));
+        let ordering = ORDERING.iter().filter(|_| self.course.orders);
+        if self.course.has_tokens || self.course.orders && self.course.ks.is_empty() {
+            let rest = WITH_TOKENS.iter().filter(|_| self.course.has_tokens).chain(ordering).chain(&PUBLISHING);
+            let scale = (100.0 - PREPARING[1].1) / rest.clone().map(|it| it.1).sum::<f64>();
+            let all = PREPARING[..2].iter().copied().chain(rest.map(|&(name, share)| (name, share * scale)));
+            let mut all = all.map(|(name, share)| (name, share / 100.0));
             let before = all.clone().take_while(|it| it.0 != phase).map(|it| it.1).sum();
             return all.find(|it| it.0 == phase).map(|(_, length)| Span { before, length });
         }
@@ -76,7 +75,7 @@ impl Place<'_> {
         let rounds = course.ks.iter().flat_map(|&k| round.clone().map(move |&(name, share)| (Some(k), name, share)));
         let spanning = (course.long_per_mille > 0).then_some((SPANNING.0, SPANNING.1 * course.long_per_mille as f64));
         let ending = PAIRING.iter().filter(|_| course.uses_pairs).chain(&spanning);
-        let ending = ending.chain(COMPARING.iter().filter(|_| course.compares)).chain(&PUBLISHING);
+        let ending = ending.chain(COMPARING.iter().filter(|_| course.compares)).chain(ordering).chain(&PUBLISHING);
         let rest: Vec<_> = rounds.chain(ending.map(|&(name, share)| (None, name, share))).collect();
         let preparing = PREPARING.map(|(name, share)| (None, name, share / 100.0));
         let scale = (1.0 - preparing.iter().map(|it| it.2).sum::<f64>()) / rest.iter().map(|it| it.2).sum::<f64>();
@@ -138,7 +137,9 @@ impl Forecast {
         }
         let by_clock = self.pace().map(|pace| (self.seconds_in_span / (pace * span.length)).min(MOST_BY_CLOCK));
         // The long reads count only their batches, which are read at the very start of their phase.
-        let counted = place.counted.filter(|_| known.is_some() && place.phase.name() != SPANNING.0);
+        // The ordering only shows that it is alive.
+        let has_units = place.phase.name() != SPANNING.0 && ORDERING.iter().all(|it| it.0 != place.phase.name());
+        let counted = place.counted.filter(|_| known.is_some() && has_units);
         let within = match (counted, by_clock) {
             (Some(counted), Some(by_clock)) => counted.midpoint(by_clock),
             (counted, by_clock) => counted.or(by_clock).unwrap_or(0.0),
@@ -203,6 +204,19 @@ mod tests {
         ("spell", 5.1, None),
         ("publish", 2.1, Some(0.0)),
     ];
+
+    #[test]
+    fn ordering_has_its_share_after_any_assembly_and_most_of_a_job_of_its_own() {
+        let (alone, tokens) = (Course::default(), Course { has_tokens: true, ..Course::default() });
+        for (course, least) in [(with_pairs(), 0.1), (tokens, 0.1), (alone, 0.6)] {
+            let course = Course { orders: true, ..course };
+            let [load, order, publish] = ["load", "order", "publish"].map(|name| at(&course, 0, name).span().unwrap());
+            assert!(
+                publish.before - load.before > least && (order.before + order.length - publish.before).abs() < 1e-9
+            );
+            assert!((publish.before + publish.length - 1.0).abs() < 1e-9);
+        }
+    }
 
     fn with_pairs() -> Course {
         Course { ks: vec![83], cleans: true, uses_pairs: true, ..Course::default() }
