@@ -78,6 +78,26 @@ This is `plant` at 4,267 Mb and 40x, on calm hosts of 4 cores. The build is `9d3
 So it saved 2.3 s of the tunnel, and took 3.5 s more of thresh's own. The hosts were also idle for 2.7 s while the last one read, which the hop now fills.
 **I had put the sort at 0.3 CPU seconds a Gbase. By the difference in the first step of the piles, it took about 1.2.** It has since become a radix sort that copies in blocks.
 
+## On one quiet machine: it loses at 13x
+
+Each of 32 cores was a host with its own files, and the build was `f5039d6b`, which has all of the design. The runs were in turn, and each sample gave one checksum. The unsteady hosts lost what other tenants had taken from real ones.
+CPU time is for each Gbase in the piles, the scatter and counting. It has TLS and TCP, but no tunnel.
+
+| `plant` | Bytes a base: plain, regrouped | CPU seconds: plain | Regrouped | Seconds: plain | Regrouped |
+|---|---|---|---|---|---|
+| 200 Mb at 40x | 1.81, 1.59 | 15.0, 12.2, 10.6 | 13.3, 13.5, 14.2 | 13.1, 10.9, 9.9 | 11.1, 10.9, 11.3 |
+| The same on unsteady hosts | 1.93, 1.72 | | | 16.6, 18.5, 15.8 | 17.1, 16.6, 16.6 |
+| Inbred, 400 Mb at 13x | 2.37, 2.18 | 9.5, 9.5, 9.4 | 12.9, 12.2, 12.8 | 8.6, 8.9, 8.5 | 9.5, 9.3, 9.3 |
+
+At 13x it spends 3.2 CPU seconds a Gbase to save 0.2 bytes, which is 16 ns a byte. At 40x the runs differ too much to tell, and the medians are 1.3 apart. The faster sort was not timed by itself.
+
+## The choice
+
+**It stays off.** The aims were 1.3 bytes a base at 40x and 1.7 at 13x, and both are missed. It would win where a byte costs more than about 16 ns, which is on links under about 60 MB a second for each core (calculated).
+On hosts that are bound by their CPU time it can win only once the hop is also the second copy.
+
+The simulator has kept every promise with it for 500 fresh seeds, and for 400 more in which the hop begins during the reading.
+
 ## What was not built
 
 | Design | Gain, estimated | Why not |
