@@ -53,7 +53,7 @@ The first build dealt the graph by the last moment too. By this table that loses
 ## What was measured
 
 **On one machine the gain is within the noise, and both aims are missed.** The yardstick has `plant` at 250 Mb on 32 hosts of one core, each of which loses what a real host lost. The columns are draws of those hosts, in seconds.
-Each group of rows ran in turn on a machine of its own, and all runs gave the same contigs. In a run with a star, the early scatter had guessed k right.
+Each group of rows ran in turn on a machine of its own, and all runs gave the same contigs. In a run with a star, the early scatter had guessed k right. In the first three rows, three unknown runs did.
 
 | Build | Calm | Unsteady | Over the ideal |
 |---|---|---|---|
@@ -76,6 +76,9 @@ On 64 real hosts `9d3bc7ae` took 46.7 and 49.8 s, and the release 51.9. Cleaning
 Whether dealing anew gains anything on real hosts has not been measured. If it does not, it should go: it is one call in each of six places.
 
 **What stands in the way.** Extending takes 2.3 s for a calm 1.5, and spelling 1.6 for 1.0. Their state is with the owners of the graph, and a spell begins after any deal. Reading takes 4.4 s for 1.8, with the early scatter.
+
+**To try next.** A node of one thread cannot count while it sends, so waves should only harm it: the moving straggler doubles the scatter, from 5.7 s to 11.3. And at the very end, the root of a reduction
+measures the genome alone for 0.3 s.
 
 ## Designs against the tail that were not built
 
