@@ -78,6 +78,11 @@ This is `plant` at 4,267 Mb and 40x, on calm hosts of 4 cores. The build is `9d3
 So it saved 2.3 s of the tunnel, and took 3.5 s more of thresh's own. The hosts were also idle for 2.7 s while the last one read, which the hop now fills.
 **I had put the sort at 0.3 CPU seconds a Gbase. By the difference in the first step of the piles, it took about 1.2.** It has since become a radix sort that copies in blocks.
 
+**A worse series.** Other hosts ran `e4476611`, which has the early hop and batches that move, but not the faster sort. The job took 63.3 and 61.6 s, against 56.0 and 60.4 without regrouping, and 4,790 CPU seconds against 4,480.
+**The early hop sent no batch there,** though most hosts were idle for 7 and 9 s, while the early scatter sent 60% and 43%. So the whole hop fell into the piles, which took 6 to 7 s instead of 3.
+By elimination, each host took itself to be in a slow spell, since its presence was still that of the reading. The early scatter measures it anew while it guesses k. The hop now disregards it for 32 batches of each thread.
+That change has not been run, so the early hop is still untried on separate hosts.
+
 ## On one quiet machine: it loses at 13x
 
 Each of 32 cores was a host with its own files, and the build was `f5039d6b`, which has all of the design. The runs were in turn, and each sample gave one checksum. The unsteady hosts lost what other tenants had taken from real ones.

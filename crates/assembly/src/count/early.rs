@@ -41,6 +41,8 @@ use crate::trim::TailCache;
 const HAS_READ: u64 = u64::MAX;
 /// A member that is less present than this stops sending. It needs its processors to receive, and others can scatter its batches later.
 const LEAST_PRESENCE: Presence = Presence(33);
+/// Presence is measured over about so many batches of each thread. Until then it still shows how the threads fared in the reading.
+const BATCHES_TO_MEASURE: usize = 32;
 
 /// What a member needs to begin early. The whole team must call each method.
 pub struct EarlyStart<'a> {
@@ -163,7 +165,10 @@ impl EarlyStart<'_> {
         let batches = ((so_far.batches as f64 * so_far.scale) as usize).max(1);
         let hop = Arc::new(Hop::new(self.team, batches, &Vec::from_iter(0..batches), shares));
         let send = |sender: &mut Sender, batch: &Batch, post: &Post| sender.send(self.team, &hop, batch, post);
-        Ok(HeadStart { sent: self.send_while_others_read(&hop, Sender::default, send)?, work: Work::Hop(hop) })
+        Ok(HeadStart {
+            sent: self.send_while_others_read(&hop, BATCHES_TO_MEASURE, Sender::default, send)?,
+            work: Work::Hop(hop),
+        })
     }
 
     /// Scatters this member's batches, for as long as others are reading. `shares` are those of the shards.
@@ -188,7 +193,7 @@ impl EarlyStart<'_> {
         let (Scatter { plan, bins, .. }, before) = (&*scatter, team.gauges().sent());
         let sent = with_width!(plan.k(), W => {
             let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), Vec::new());
-            self.send_while_others_read(&scatter, tools, |(cutter, counter, spans, clipped), batch, post| {
+            self.send_while_others_read(&scatter, 0, tools, |(cutter, counter, spans, clipped), batch, post| {
                 let whole = batch.stretches(spans);
                 for quarters in parts_of(0, whole, plan.k()) {
                     let part = part(whole, &quarters, plan.k(), clipped);
@@ -208,9 +213,11 @@ impl EarlyStart<'_> {
     }
 
     /// Sends this member's batches, as soon as it has read them all, until the late members have finished too. That is one step.
+    /// Its presence is not heeded for the first `unmeasured` batches of each thread.
     fn send_while_others_read<T: Send>(
         &self,
         sink: &Arc<impl Sink + 'static>,
+        unmeasured: usize,
         tools: impl Fn() -> T + Sync,
         send: impl Fn(&mut T, &Batch, &Post) -> Result<()> + Sync,
     ) -> Result<Vec<usize>> {
@@ -223,7 +230,8 @@ impl EarlyStart<'_> {
                 post.flush();
             }
             team.for_each(batches, tools, |tools, index| {
-                if arrivals.still_reading.load(Relaxed) == 0 || team.presence() < LEAST_PRESENCE {
+                let is_in_spell = index >= unmeasured * team.threads() && team.presence() < LEAST_PRESENCE;
+                if arrivals.still_reading.load(Relaxed) == 0 || is_in_spell {
                     return Ok(());
                 }
                 send(tools, &self.trimmed(index)?.0, post)?;
