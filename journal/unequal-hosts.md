@@ -83,4 +83,4 @@ With those two changes, single runs on a busy machine gave 1.86 for the moving s
 - **A small first host** writes and reads back all results, unless `--parts` is given. That is 1 to 2 s of the 5 to 10 that it adds. The sample's buckets are still dealt evenly.
 - **A host that is slow throughout** still read its own lane here, which took 27 to 29 s for 7 to 10.
 - **All reads on one host.** Its gzip is now [lent to the others](starting-during-ingest.md#all-reads-on-one-host), as far as its link allows.
-- **Starting.** A small host took 1.6 s longer than the others to estimate the room for its reads, from up to 32 lanes. It now opens two of each kind.
+- **Starting.** A small host took 1.6 s longer than the others to estimate the room for its reads, from up to 32 lanes. It now opens two of each kind, and is 1.2 s late. The small first host then cost 1.15 times the ideal, and 1.13 before, in one run each on a busy machine.
