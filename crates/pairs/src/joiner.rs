@@ -124,11 +124,18 @@ impl<'a> Joiner<'a> {
         let placed = || self.input.place(team, index, &self.placed);
         let recruiter = Recruiter::new(setting, &placed, batches);
         let layout = with_width!(rules.k, W => extend::<W>(team, setting, index, recruiter, memo, store, announce))?;
+        let spanning = placed()?;
         // A later team needs the index for the scaffolds, to place the batches of a lost node. Mate pairs need its room.
         if team.pool().is_short() || !batches.mate_libraries.is_empty() {
             index.free();
         }
-        let joins = layout.join(team)?;
+        let mut joins = layout.join(team)?;
+        if rules.is_mostly_unique {
+            joins.join_overlaps(team)?;
+        }
+        if rules.uses_spans() {
+            joins.use_spans(team, spanning)?;
+        }
         announce(Step::Spell);
         joins.spell(team, self.circles.take().map_or_else(|| setting.graph.circles(team), |it| it.get(team))?)
     }

@@ -327,12 +327,10 @@ impl<'a, 'b> Sender<'a, 'b> {
         let pairs = PlacedBlock::pairs_where(
             #[inline(always)]
             |pair| {
-                let (has_first, first) = block.placement(rules, mate, 0, pair);
-                let (is_placed, placement) = block.placement(rules, mate, kmer, pair);
-                let is_repeated = (kmer == 1) & has_first & first.agrees_with(placement);
+                let (is_placed, placement) = block.distinct_placement(rules, mate, kmer, pair);
                 let faces_mate = block.faces(1 - mate, pair, placement);
                 let (is_sent, _) = placement.possible_recruits(inserts, lens[pair].into(), faces_mate)[KIND];
-                is_placed & !is_repeated & is_sent & signatures[pair].is_kept_by(&placement)
+                is_placed & is_sent & signatures[pair].is_kept_by(&placement)
             },
         );
         for pair in pairs {

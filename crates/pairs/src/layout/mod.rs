@@ -16,7 +16,9 @@ mod open_ends;
 mod overlaps;
 mod route_lists;
 mod routes;
+mod spans;
 mod spell;
+mod tips;
 
 pub(crate) use self::connect::Layout;
 pub(crate) use self::open_ends::OpenEnds;

@@ -131,9 +131,6 @@ impl Joins<'_> {
     /// Closes the loops, and spells the chains and the unitigs that are written alone. Gives the contigs, the alternates and this
     /// node's figures.
     pub fn spell(mut self, team: &Team, circles: BTreeSet<UnitigId>) -> Result<([Vec<StoredContigs>; 2], Figures)> {
-        if self.evidence.setting.rules.is_mostly_unique {
-            self.join_overlaps(team)?;
-        }
         let labels = self.label_chains(team)?;
         let merged = self.close_loops(team, &labels)?;
         let Setting { graph, rules, totals, .. } = self.evidence.setting;

@@ -12,6 +12,7 @@ mod index;
 mod inserts;
 mod kmers;
 mod mate_pairs;
+mod middles;
 mod packed_index;
 mod parts;
 mod questions;

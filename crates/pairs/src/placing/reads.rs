@@ -2,7 +2,7 @@
 //! stays with its taker.
 //!
 //! The first k-mer of every read is looked up in one round. A second round looks up the last k-mer of the reads for
-//! which it may give another position, which are about half of them.
+//! which it may give another position, which are about half of them, and the [middle](super::middles) of those that need it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::select_unpredictable;
@@ -22,6 +22,7 @@ use thresh_shuffle::{Compact, Record, RecordList, Word};
 
 use super::fingerprints::Question;
 use super::index::{Demand, LazyIndex};
+use super::middles::{self, Middles};
 use super::questions::{Answers, Positions, Questions};
 use super::short_mates::ShortMate;
 use super::table::ABSENT;
@@ -127,15 +128,21 @@ impl PlacementMemo {
 }
 
 /// At which bases the first and the last indexed k-mer of a read start. A start is missing if its k-mer is not looked
-/// up or was not found.
+/// up or was not found. The middle k-mer may stand in for the first.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(transparent)]
-struct Starts([u16; 2]);
+pub(super) struct Starts([u16; 2]);
 
 impl Starts {
     #[inline]
-    fn has(self, kmer: usize) -> bool {
+    pub fn has(self, kmer: usize) -> bool {
         self.0[kmer] != NO_START
+    }
+
+    /// Takes another start for the first, if that is missing.
+    #[inline]
+    pub fn fill_first(&mut self, start: u16) {
+        self.0[0] = select_unpredictable(self.has(0), self.0[0], start);
     }
 
     #[inline]
@@ -172,6 +179,14 @@ impl PlacedBlock {
     pub fn placement(&self, rules: &PairRules, mate: usize, kmer: usize, pair: usize) -> (bool, Placement) {
         let word = self.words[mate][kmer][pair];
         (word != ABSENT, rules.place(Position::from_word(word), self.starts[mate][kmer][pair].into()))
+    }
+
+    /// The same, but the last k-mer gives none that counts as one with the first's.
+    #[inline(always)]
+    pub fn distinct_placement(&self, rules: &PairRules, mate: usize, kmer: usize, pair: usize) -> (bool, Placement) {
+        let (has_first, first) = self.placement(rules, mate, 0, pair);
+        let (is_placed, placement) = self.placement(rules, mate, kmer, pair);
+        (is_placed & !((kmer == 1) & has_first & first.agrees_with(placement)), placement)
     }
 
     /// The first placement of a read, in the same form.
@@ -239,6 +254,8 @@ struct Pending<T> {
     number: usize,
     starts: SpillCell<Narrow<Starts>>,
     kmers: SpillCell<Narrow<T>>,
+    /// They are used up by the second round.
+    middles: Option<Middles>,
     /// See [`UsableReads::short_mates`].
     short_mates: SpillCell<Narrow<[u64; 2]>>,
 }
@@ -352,7 +369,8 @@ fn ask_first<const W: usize>(
     reads.ask::<W, 1>(k, starts.iter().map(|&[_, last]| [last]), &mut last_kmers);
     let (starts, short_mates) =
         (keep(team, starts.into_iter().map(Starts).collect())?, keep(team, reads.short_mates(k))?);
-    Ok(Pending { number, starts, kmers: keep(team, last_kmers)?, short_mates })
+    let middles = Middles::of::<W>(team, k, &reads)?;
+    Ok(Pending { number, starts, kmers: keep(team, last_kmers)?, middles, short_mates })
 }
 
 /// Takes the answers about the first k-mers, and asks about those last ones that are needed. It keeps the positions.
@@ -377,26 +395,32 @@ fn ask_last(
         read.keep_if(0, first != ABSENT);
         read.keep_if(1, is_needed);
     }
-    questions.list().extend_from_slice(&last_kmers[..asked]);
     positions.truncate(found);
+    if let Some(middles) = batch.middles {
+        positions = middles.ask(&mut starts, &positions, questions)?;
+    }
+    questions.list().extend_from_slice(&last_kmers[..asked]);
     Ok(Pending {
         number: batch.number,
         starts: keep(team, starts)?,
         kmers: keep(team, positions)?,
+        middles: None,
         short_mates: batch.short_mates,
     })
 }
 
 /// Keeps a list that is read once, and may as well go to disk before the index does.
 #[track_caller]
-fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result<SpillCell<Narrow<T>>> {
+pub(super) fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result<SpillCell<Narrow<T>>> {
     SpillCell::with_priority(Narrow(list), Priority::Low, team.pool())
 }
 
 impl PlacedBatch {
-    /// Takes the answers about the last k-mers, and measures the inserts.
+    /// Takes the answers about the middle and the last k-mers, and measures the inserts.
     fn new(team: &Team, rules: &PairRules, batch: Pending<u64>, answers: &mut Answers) -> Result<Self> {
-        let (mut starts, mut firsts) = (batch.starts.into_inner()?.0, Positions::new(batch.kmers.into_inner()?.0));
+        let (mut starts, mut firsts) = (batch.starts.into_inner()?.0, batch.kmers.into_inner()?.0);
+        middles::take_answers(&mut firsts, answers);
+        let mut firsts = Positions::new(firsts);
         let (mut positions, mut found, mut inserts) = (vec![0; 2 * starts.len()], 0, InsertSample::default());
         let (mut are_found, mut short_mates) = (Vec::with_capacity(starts.len()), Vec::new());
         let mut seeds = batch.short_mates.into_inner()?.0.into_iter().peekable();
@@ -405,7 +429,7 @@ impl PlacedBatch {
             #[inline(always)]
             |read| {
                 let words = [firsts.take_if(read.has(0)), answers.take_if(read.has(1))];
-                are_found.push(words[1] != ABSENT);
+                are_found.push(words.map(|word| word != ABSENT));
                 for word in words {
                     positions[found] = word;
                     found += usize::from(word != ABSENT);
@@ -430,7 +454,9 @@ impl PlacedBatch {
                 Ok(())
             },
         )?;
-        starts.iter_mut().zip(are_found).for_each(|(read, is_found)| read.keep_if(1, is_found));
+        for (read, are_found) in starts.iter_mut().zip(are_found) {
+            (0..2).for_each(|kmer| read.keep_if(kmer, are_found[kmer]));
+        }
         // A copy of the exact size, because the memo keeps it.
         let positions = keep(team, positions[..found].to_vec())?;
         let inserts = SpillCell::new(postcard::to_stdvec(&inserts).expect("any sample can be encoded"), team.pool())?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use thresh_dna::reverse_complement_word;
 use thresh_reads::Batch;
-use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SHORT_MATE_SEED, SIGNATURE_BASES, middle_start};
+use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SHORT_MATE_SEED, SIGNATURE_BASES, MIDDLE_KMERS, middle_kmers, middle_start};
 use thresh_shuffle::Word;
 
 use super::fingerprints::{Question, append_questions};
@@ -13,7 +13,7 @@ use crate::bits::{BLOCK_WORDS, BitWriter, lowest};
 
 /// The start of a k-mer that is not looked up, or was not found.
 pub(super) const NO_START: u16 = u16::MAX;
-const _: () = assert!(SEARCHED_KMERS.is_multiple_of(GROUP_KMERS));
+const _: () = assert!(SEARCHED_KMERS.is_multiple_of(GROUP_KMERS) && MIDDLE_KMERS == GROUP_KMERS);
 
 /// The part of each read of a batch's pairs that is used: the first of its longest runs of ACGT, up to [`LONGEST_READ`] bases.
 pub(crate) struct UsableReads<'a> {
@@ -81,6 +81,19 @@ impl<'a> UsableReads<'a> {
             [first.trailing_zeros() as u16, (kmers(len) - GROUP_KMERS) as u16 + last.ilog2() as u16]
         });
         starts.collect()
+    }
+
+    /// For each read, where its middle k-mer starts, or [`NO_START`]. Gives `None` if all are too short for one.
+    pub(super) fn middle_indexed(&self, k: usize) -> Option<Vec<u16>> {
+        middle_kmers(self.parts.iter().map(|it| it[1]).max()? as usize, k)?;
+        let first = |len: u32| middle_kmers(len as usize, k).map(|kmers| kmers.start);
+        let group = |&[start, len]: &[u32; 2]| self.bases_at(start as usize + first(len).map_or(0, |it| it + middle_start(k)));
+        let mut groups = Vec::from_iter(self.parts.iter().map(group));
+        mark_indexed(&mut groups);
+        let starts = self.parts.iter().zip(groups).map(|(&[_, len], marks)| {
+            first(len).filter(|_| marks != 0).map_or(NO_START, |first| first as u16 + marks.trailing_zeros() as u16)
+        });
+        Some(starts.collect())
     }
 
     /// Appends the questions about some k-mers of each read, given where they start, to `out`.

@@ -10,6 +10,7 @@ mod mate_pairs;
 mod overlaps;
 mod recruit;
 mod scaffolds;
+mod spans;
 
 use rayon::prelude::*;
 use thresh_dna::with_width;
@@ -109,6 +110,9 @@ fn join<const W: usize>(
     layout.join(anchors, &ends);
     if anchors.rules.is_mostly_unique {
         overlaps::join_overlaps(&mut layout, anchors, &ends);
+    }
+    if anchors.rules.uses_spans() {
+        spans::use_spans(&mut layout, anchors, &ends, &inserts, index.spans(batches, &inserts));
     }
     loops::close_loops(&mut layout, anchors, &ends);
     let (k, [contigs, alternates]) = (anchors.rules.k, layout.spell(anchors, &ends));

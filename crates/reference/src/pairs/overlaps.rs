@@ -3,30 +3,36 @@
 use std::collections::BTreeMap;
 
 use thresh_rules::UnitigEnd;
-use thresh_rules::pairs::overlaps::{Overlap, TIP_CONTEXT, Tip, sole_overlap};
+use thresh_rules::pairs::tips::{Overlap, TIP_CONTEXT, Tip, sole_overlap};
 
 use super::anchors::Anchors;
-use super::consensus::Extended;
+use super::consensus::{Extended, Extension};
 use super::joins::{Join, Layout};
 
+pub(super) fn tip(anchors: &Anchors, ends: &[Extended], end: usize) -> Tip {
+    let (&Extension { ref bases, uncontested, stop }, tail) = (&ends[end].extension, anchors.tail(end, TIP_CONTEXT));
+    let (end, of_anchor) = (UnitigEnd::from_number(end as u64), tail.len());
+    Tip { end, bases: [&tail[..], bases].concat(), of_anchor, uncontested, stop }
+}
+
 pub(super) fn join_overlaps(layout: &mut Layout, anchors: &Anchors, ends: &[Extended]) {
-    let tip = |end: usize| {
-        let (Extended { extension, path, .. }, tail) = (&ends[end], anchors.tail(end, TIP_CONTEXT));
-        anchors.rules.has_tip(anchors.coverage(end / 2), extension.stop, !path.is_empty()).then(|| Tip {
-            end: UnitigEnd::from_number(end as u64),
-            of_anchor: tail.len(),
-            bases: [&tail[..], &extension.bases].concat(),
-        })
+    let is_compared = |&end: &usize| {
+        let Extended { extension, path, .. } = &ends[end];
+        layout.is_free(end) && anchors.rules.seeks_overlap(anchors.coverage(end / 2), extension.stop, !path.is_empty())
     };
-    let tips = Vec::from_iter((0..ends.len()).filter(|&end| layout.is_free(end)).filter_map(tip));
-    let rules = anchors.rules.for_overlaps(tips.len() as u64);
-    let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| rules.seeds(tip).map(move |seed| (seed, tip))));
+    let tips = Vec::from_iter((0..ends.len()).filter(is_compared).map(|end| tip(anchors, ends, end)));
+    let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| tip.seeds().map(move |seed| (seed, tip))));
     seeds.sort_unstable_by_key(|it| it.0.word);
 
     let mut found = BTreeMap::<UnitigEnd, Vec<Overlap>>::new();
-    for (end, overlap) in seeds.chunk_by(|a, b| a.0.word == b.0.word).flat_map(|seeds| rules.overlaps(seeds)) {
+    for (end, overlap) in seeds.chunk_by(|a, b| a.0.word == b.0.word).flat_map(|seeds| anchors.rules.overlaps(seeds)) {
         found.entry(end).or_default().push(overlap);
     }
+    join_mutual(layout, &found);
+}
+
+/// Joins the ends that offer that to each other, given the overlaps that were found for each.
+pub(super) fn join_mutual(layout: &mut Layout, found: &BTreeMap<UnitigEnd, Vec<Overlap>>) {
     let offer = |end| sole_overlap(found[end].iter());
     for end in found.keys() {
         if let Some(Overlap { neighbour, gap, between, .. }) = offer(end).filter(|it| offer(&it.neighbour).is_some()) {

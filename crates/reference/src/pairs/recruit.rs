@@ -7,9 +7,10 @@ use thresh_dna::Kmer;
 use thresh_reads::{Batch, PackedRead};
 use thresh_rules::UnitigEnd;
 use thresh_rules::pairs::scaffolds::{Reach, ScaffoldRules};
+use thresh_rules::pairs::spans::Span;
 use thresh_rules::pairs::{
     InsertSample, Inserts, LONGEST_READ, MIDDLE_BASES, Placement, Position, Recruit, Room, SEARCHED_KMERS,
-    SHORT_MATE_SEED, SIGNATURE_BASES, Signature, fingerprint, is_indexed, middle_start, needs_last_kmer,
+    SHORT_MATE_SEED, SIGNATURE_BASES, Signature, fingerprint, is_indexed, middle_kmers, middle_start, needs_last_kmer,
 };
 
 use super::anchors::Anchors;
@@ -60,11 +61,16 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
 
     /// What is found for the two k-mers of a read, and where in the read they start.
     fn look_up(&self, read: &[u8]) -> ([Option<Position>; 2], [usize; 2]) {
-        let [first, last] = outermost_indexed(read, self.anchors.rules.k);
+        let k = self.anchors.rules.k;
+        let [first, last] = outermost_indexed(read, k);
         let starts = [first, last].map(Option::unwrap_or_default);
         let first = first.and_then(|at| self.find(&read[at..]));
         let last = last.filter(|_| needs_last_kmer(first, starts)).and_then(|at| self.find(&read[at..]));
-        ([first, last], starts)
+        let mut middles = middle_kmers(read.len(), k).into_iter().flatten();
+        match middles.find(|&at| has_indexed_kmer(&read[at..], k)).filter(|_| first.is_none()) {
+            Some(at) => ([self.find(&read[at..]), last], [at, starts[1]]),
+            None => ([first, last], starts),
+        }
     }
 
     fn placements(&self, read: &[u8]) -> impl Iterator<Item = Placement> + use<W> {
@@ -110,6 +116,17 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
             rules.reaches([first?, second?])
         };
         batches.par_iter().flat_map_iter(|batch| batch.pairs()).filter_map(reaches).collect()
+    }
+
+    /// Each span, once for each of its ends.
+    pub fn spans(&self, batches: &[&Batch], inserts: &Inserts) -> Vec<(UnitigEnd, Span)> {
+        let spans = |pair: [PackedRead; 2]| {
+            let [first, second] = pair.map(|read| Vec::from_iter(self.placements(&usable_bases(read))));
+            let both = first.iter().flat_map(|&one| second.iter().flat_map(move |&other| [[one, other], [other, one]]));
+            let spans = both.map(|both| self.anchors.rules.span(inserts, both));
+            Vec::from_iter(spans.filter_map(|(is_span, end, span)| is_span.then_some((end, span))))
+        };
+        batches.par_iter().flat_map_iter(|batch| batch.pairs()).flat_map_iter(spans).collect()
     }
 
     /// Gives the reads of each end.

@@ -210,7 +210,14 @@ impl PairRules {
     /// The same rules, with what is known of the round that has built the graph.
     pub fn after(self, round: &Rules) -> Self {
         let is_mostly_unique = round.has_pairs && round.is_mostly_unique;
-        Self { is_mostly_unique, collapses: self.collapses || is_mostly_unique, ..self }
+        Self { is_mostly_unique, collapses: self.collapses || is_mostly_unique && !x!("novar"), ..self }
+    }
+
+    /// Whether the reads are thin, and yet the graph shows no alleles. Chance then decides how deep a short unitig is and where its reads
+    /// end, so less is asked of each, and [spans](super::spans) check the joins.
+    #[inline]
+    pub fn is_thin_and_inbred(&self) -> bool {
+        self.copy_tenths < THIN_TENTHS && !self.may_be_heterozygous
     }
 
     /// The coverage that a unitig would have without GC bias, given how many of its bases are G or C. Every rule that
@@ -235,7 +242,7 @@ impl PairRules {
         let thirds = if self.is_highly_heterozygous { 3 } else { 2 };
         let of_alleles = if self.collapses && self.is_heterozygous { thirds * self.k as u64 / 3 } else { 0 };
         let least = LEAST_ANCHOR_KMERS.max(of_alleles);
-        unitig.kmers >= if self.depth(unitig).is_deep() { LEAST_DEEP_ANCHOR_KMERS } else { least }
+        unitig.kmers >= if self.depth(unitig).is_deep() { if self.is_thin_and_inbred() && self.depth(unitig) <= Depth::percent(x!("deepto", 250) as u32) { x!("deep", 40) as u64 } else { 100 } } else { least }
     }
 }
 

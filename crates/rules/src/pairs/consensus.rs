@@ -125,6 +125,7 @@ pub struct Caller {
     is_surely_one_copy: bool,
     /// The number of k-mers in the anchors that have recruited the reads.
     anchor_kmers: u64,
+    is_trusted: bool,
     crosses_dips: bool,
     is_mostly_unique: bool,
     k: usize,
@@ -140,6 +141,7 @@ impl PairRules {
             expects_alleles: self.expects_alleles(anchors.has_alleles) && odds >= 0,
             is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT && !is_one_allele,
             anchor_kmers: anchors.kmers,
+            is_trusted: self.is_thin_and_inbred() && (anchors.kmers as i64 > x!("dipk", 0) * self.k as i64 / 10 || self.depth(anchors) >= Depth::percent(x!("dipd", 399) as u32)),
             crosses_dips: false,
             is_mostly_unique: self.is_mostly_unique,
             k: self.k,
@@ -153,7 +155,7 @@ impl Caller {
     /// An anchor that one or two substitutions could make may be an error that recurs in a repeat. Each of its reads then
     /// comes from another copy, so no single one of them is followed.
     pub fn for_later_extension(self) -> Self {
-        Self { crosses_dips: self.anchor_kmers > 2 * self.k as u64, ..self }
+        Self { crosses_dips: self.anchor_kmers > 2 * self.k as u64 || self.is_trusted, ..self }
     }
 
     /// The overlaps that are tried, in this order, when no read covers the next position. For each, the mates that have not
@@ -171,7 +173,7 @@ impl Caller {
             contested: None,
             long_dip: None,
             trusts_last_read: true,
-            keeps_all: self.is_mostly_unique,
+            keeps_all: self.is_mostly_unique && !x!("nokeep"),
             k: self.k,
         }
     }
@@ -194,7 +196,7 @@ impl Caller {
             let is_long_dip_in_tandem_repeat = || dip >= MOST_UNCONFIRMED_WRITTEN && consensus.ends_in_tandem_repeat();
             return match top - rival {
                 2.. => Call::Clear(base),
-                1 if self.crosses_dips && dip < LONGEST_DIP && !is_long_dip_in_tandem_repeat() => {
+                1 if self.crosses_dips && (self.anchor_kmers > 2 * self.k as u64 || (dip as i64) < x!("sdip", 999) && (rival == 0 || !x!("srival")) && (x!("sone", 0) == 0 || (of_overhangs()[base as usize] > 0) == (x!("sone", 0) == 1))) && dip < LONGEST_DIP && !is_long_dip_in_tandem_repeat() => {
                     Call::Unconfirmed(base)
                 }
                 _ => Call::Stop(Stop::OutOfReads),
@@ -214,7 +216,7 @@ impl Caller {
             Call::Allele(base)
         } else if consensus.has_tandem_repeat() {
             Call::Stop(Stop::Repeat)
-        } else if top >= 3 * rival || self.is_mostly_unique && !self.is_deep && rival == 2 && top > rival {
+        } else if top >= 3 * rival || self.is_mostly_unique && !self.is_deep && !x!("no32") && rival == 2 && top > rival {
             // Two mates that overlap share the errors of their fragment.
             Call::Contested(base)
         } else if self.is_deep {
@@ -254,7 +256,7 @@ impl Reach {
                 let dip = self.called - self.confirmed;
                 self.trusts_last_read = (dip == 0 || self.trusts_last_read)
                     && mates.all(|start| start + LEAST_CONFIRMED_IN_MATE <= self.confirmed as i32);
-                self.long_dip = self.long_dip.or((dip == LONGEST_SHORT_DIP).then_some(self.confirmed));
+                self.long_dip = self.long_dip.or((dip == x!("short", 16) as usize).then_some(self.confirmed));
             }
             Call::Clear(_) => self.confirmed = self.called + 1,
             _ => (self.contested, self.confirmed) = (self.contested.or(Some(self.called)), self.called + 1),
@@ -272,10 +274,11 @@ impl Reach {
     /// The length of the consensus that is kept, and why it ends there, given why the calling ended.
     pub fn kept(&self, stop: Stop) -> (usize, Stop) {
         if self.keeps_all {
-            return (self.called, stop);
+            let limit = self.long_dip.map_or(usize::MAX, |start| start + x!("uunconf", 999) as usize + self.k);
+            return (self.called.min(limit), if limit < self.confirmed { Stop::OutOfReads } else { stop });
         }
-        let limit = self.long_dip.map_or(usize::MAX, |start| start + MOST_UNCONFIRMED_WRITTEN + self.k);
-        let by_one_read = if self.trusts_last_read { self.k.saturating_sub(LEAST_CONFIRMED_IN_ANCHOR) } else { 0 };
+        let limit = self.long_dip.map_or(usize::MAX, |start| start + x!("unconf", 0) as usize + self.k);
+        let by_one_read = if self.trusts_last_read { (self.k as i64 - x!("inanchor", 16)).max(0) as usize } else { 0 };
         let len = limit.min(self.called).min(self.confirmed + by_one_read);
         (len, if limit < self.confirmed { Stop::OutOfReads } else { stop })
     }

@@ -15,8 +15,8 @@
 //!    with its flanks. The unitigs are then sorted and numbered again.
 //! 3. **Place the reads.** The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds. The index has those of
 //!    their k-mers that are [chosen for it](is_indexed) and lie [near enough to an end](Position::new). The first such
-//!    k-mer of each read of a pair is looked up, and so is the last [if it may lie elsewhere](needs_last_kmer). That
-//!    gives a [`Position`] for each that is found. The pairs that lie within one anchor give the [`Inserts`]. If too few
+//!    k-mer of each read of a pair is looked up, and so is the last [if it may lie elsewhere](needs_last_kmer), and
+//!    one [from the middle](middle_kmers) if the first is not found. That gives a [`Position`] for each that is found. The pairs that lie within one anchor give the [`Inserts`]. If too few
 //!    are short and face inwards, the pairs are [`Unusable`], and are assembled as single reads instead.
 //! 4. **Recruit.** Each end of each anchor collects the reads that hang over it, and the mates that may lie beyond it.
 //!    See [`PairRules::recruits`].
@@ -81,6 +81,8 @@ mod placement;
 mod recruit;
 mod routes;
 pub mod scaffolds;
+pub mod spans;
+pub mod tips;
 mod written;
 
 use serde::{Deserialize, Serialize};
@@ -94,7 +96,7 @@ pub use self::inserts::{CoarseSample, InsertSample, Inserts, LONGEST_INSERT, Roo
 pub use self::paths::{
     Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, PROBE_SPACING, is_worth_extending_again,
 };
-pub use self::placement::{LONGEST_READ, Placement, SEARCHED_KMERS, needs_last_kmer};
+pub use self::placement::{LONGEST_READ, Placement, SEARCHED_KMERS, MIDDLE_KMERS, middle_kmers, needs_last_kmer};
 pub use self::recruit::{Recruit, SIGNATURE_BASES, Signature};
 pub use self::routes::{ROUTING_HOPS, Route, TOLD_ANCHORS};
 pub use self::written::FLANK_BASES;

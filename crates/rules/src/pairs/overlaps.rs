@@ -4,23 +4,19 @@
 //! run out of reads, and end in the same few bases. The [`Tip`]s of all such ends are compared, and two are joined if chance
 //! does not explain their overlap, and neither has another. Among subgenomes and repeats, the overlap would as often be another copy's.
 //!
-//! Only tips that share a [seed](OverlapRules::seeds) are compared. `journal/overlapping-ends.md` has the figures.
-
-use std::ops::Range;
+//! Only tips that share a [seed](Tip::seeds) are compared. `journal/overlapping-ends.md` has the figures.
 
 use super::PairRules;
-use super::consensus::{Consensus, Stop};
+use super::consensus::Stop;
+use super::tips::{Overlap, TIP_CONTEXT, Tip, reversed};
 use crate::{Coverage, UnitigEnd};
 
-/// A tip begins with up to so many bases of its anchor.
-pub const TIP_CONTEXT: usize = 256;
-/// An overlap needs so many bits more than it takes to name one of the tips. Chance then makes fewer than one join in a thousand, and
-/// the short repeats of a real genome about one in a hundred.
-const BITS_BEYOND_CHANCE: i32 = 17;
-/// However few the tips are, it needs so many, which is about 12 bases.
-const LEAST_BITS: i32 = 24;
+/// An overlap needs so many bits, which is about 16 bases. Among a million tips, chance then joins one in 3,000, and fewer among fewer.
+const LEAST_BITS: i32 = 32;
 /// An overlap that lacks no more bits than this is still a rival.
 const BITS_OF_DOUBT: i32 = 4;
+/// The length of a seed.
+const SEED_LEN: usize = (LEAST_BITS - BITS_OF_DOUBT) as usize / 2;
 /// What a mismatch costs. The last bases of a tip mostly rest on one read.
 const BITS_OF_MISMATCH: i32 = 6;
 /// Beyond a first mismatch, there may be one in so many bases.
@@ -32,17 +28,6 @@ const SEED_SPACING: usize = 8;
 /// A seed that comes more often is of a repeat, and its tips are not compared.
 const MOST_TIPS_PER_SEED: usize = 16;
 
-/// The last bases of an open end, on the strand that runs out through it.
-#[derive(Clone, Debug)]
-pub struct Tip {
-    /// The end.
-    pub end: UnitigEnd,
-    /// How many of the bases are the anchor's. The others are its extension.
-    pub of_anchor: usize,
-    /// The bases, one to a byte.
-    pub bases: Vec<u8>,
-}
-
 /// A word of a tip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seed {
@@ -52,98 +37,56 @@ pub struct Seed {
     pub after: usize,
 }
 
-/// An overlap of two tips, as one of them sees it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Overlap {
-    /// The end of the other tip.
-    pub neighbour: UnitigEnd,
-    /// The number of bases between the two anchors. It is negative if they overlap too.
-    pub gap: i32,
-    /// Those bases, on the strand that runs towards the neighbour.
-    pub between: Vec<u8>,
-    /// Whether it is enough for a join. Otherwise it is only a rival of others.
-    pub is_enough: bool,
-}
+fn seed_len() -> usize { (x!("bits", LEAST_BITS) as usize - 4) / 2 }
 
-/// The rules for the tips of one graph.
-#[derive(Clone, Copy, Debug)]
-pub struct OverlapRules<'a> {
-    rules: &'a PairRules,
-    least_bits: i32,
-}
-
-impl PairRules {
-    /// Whether an end that is neither joined nor refused has a [`Tip`], given why its extension has stopped, and whether
-    /// that has run into any anchor.
-    pub fn has_tip(&self, anchor: Coverage, stop: Stop, has_hits: bool) -> bool {
-        stop != Stop::Repeat && !has_hits && !self.depth(anchor).is_deep()
-    }
-
-    /// The rules for so many tips.
-    pub fn for_overlaps(&self, tips: u64) -> OverlapRules<'_> {
-        OverlapRules { rules: self, least_bits: LEAST_BITS.max(tips.max(1).ilog2() as i32 + BITS_BEYOND_CHANCE) }
-    }
-}
-
-impl OverlapRules<'_> {
-    fn seed_len(self) -> usize {
-        (self.least_bits - BITS_OF_DOUBT) as usize / 2
-    }
-
-    /// The seeds of a tip.
-    pub fn seeds(self, tip: &Tip) -> impl Iterator<Item = Seed> {
-        let words = tip.bases.windows(self.seed_len()).rev().enumerate();
+impl Tip {
+    /// Its seeds.
+    pub fn seeds(&self) -> impl Iterator<Item = Seed> {
+        let words = self.bases.windows(seed_len()).rev().enumerate();
         words.filter(|(after, _)| *after < DENSE_SEEDS || after.is_multiple_of(SEED_SPACING)).map(|(after, bases)| {
             let pack = |word, base| word << 2 | u64::from(base);
             Seed { word: bases.iter().copied().fold(0, pack).min(reversed(bases).fold(0, pack)), after }
         })
     }
+}
 
-    /// Whether the tips of a seed are compared, if it comes so many times.
-    pub fn compares(self, seeds: usize) -> bool {
-        (2..=MOST_TIPS_PER_SEED).contains(&seeds)
+/// Whether the tips of a seed are compared, if it comes so many times.
+pub fn are_compared(seeds: usize) -> bool {
+    (2..=MOST_TIPS_PER_SEED).contains(&seeds)
+}
+
+impl PairRules {
+    /// Whether an end that is neither joined nor refused seeks an overlap, given why its extension has stopped, and whether
+    /// that has run into any anchor.
+    pub fn seeks_overlap(&self, anchor: Coverage, stop: Stop, has_hits: bool) -> bool {
+        stop != Stop::Repeat && !has_hits && !self.depth(anchor).is_deep() && !x!("notips")
     }
 
     /// The overlaps of the tips that have one word as a seed. Each is given for both of its ends.
-    pub fn overlaps(self, seeds: &[(Seed, &Tip)]) -> Vec<(UnitigEnd, Overlap)> {
-        let seeds = if self.compares(seeds.len()) { seeds } else { &[] };
+    pub fn overlaps(&self, seeds: &[(Seed, &Tip)]) -> Vec<(UnitigEnd, Overlap)> {
+        let seeds = if are_compared(seeds.len()) { seeds } else { &[] };
         let pairs = seeds.iter().flat_map(|one| seeds.iter().map(move |other| [one, other]));
         let pairs = pairs.filter(|[one, other]| one.1.end.unitig() < other.1.end.unitig());
-        let overlap = |[one, other]: [&(Seed, &Tip); 2]| {
-            self.overlap([one.1, other.1], one.0.after + self.seed_len() + other.0.after)
+        let overlap = |[&(seed, one), &(other_seed, other)]: [&(Seed, &Tip); 2]| {
+            let overlap = self.overlap([one, other], seed.after + seed_len() + other_seed.after)?;
+            Some([(other.end, overlap.seen_towards(one.end)), (one.end, overlap)])
         };
         pairs.filter_map(overlap).flatten().collect()
     }
 
-    /// Compares the last `len` bases of two tips. Each gives the half of those that is nearer to its anchor.
-    fn overlap(self, [one, other]: [&Tip; 2], len: usize) -> Option<[(UnitigEnd, Overlap); 2]> {
-        let (start, facing) = (one.bases.len().checked_sub(len)?, Vec::from_iter(reversed(&other.bases)));
-        let (own, others) = (&one.bases[start..], facing.get(..len)?);
-        let mismatches = |range: Range<usize>| range.filter(|&at| own[at] != others[at]).count();
-        let (tenths, all_mismatches) = (tenths_of_bits([one, other]), mismatches(0..len));
-        let of_matches = own.iter().zip(others).filter(|(a, b)| a == b).map(|(&base, _)| tenths[is_gc(base)]);
-        let bits = of_matches.sum::<i32>() / 10 - BITS_OF_MISMATCH * all_mismatches as i32;
-        if bits < self.least_bits - BITS_OF_DOUBT || all_mismatches > 1 + len / BASES_PER_MISMATCH {
-            return None;
-        }
-
-        let all = [&one.bases[..start + len / 2], &facing[len / 2..]].concat();
-        let (first_ends, second_starts) = (one.of_anchor, all.len() - other.of_anchor);
-        let gap = second_starts as i32 - first_ends as i32;
-        let can_splice = gap >= 0
-            || (-gap as usize) < one.of_anchor.min(other.of_anchor)
-                && self.rules.may_overlap(mismatches(second_starts - start..first_ends - start));
-        // An overlap does not count the units of an array. A unit may be long, so both tips are searched whole.
-        let is_enough = bits >= self.least_bits && can_splice && !all.has_tandem_repeat();
-        let between = all.get(first_ends..second_starts).unwrap_or_default();
-        let towards = |to: &Tip, between| Overlap { neighbour: to.end, gap, between, is_enough };
-        Some([(one.end, towards(other, between.to_vec())), (other.end, towards(one, reversed(between).collect()))])
+    /// Compares the last `len` bases of two tips.
+    fn overlap(&self, [one, other]: [&Tip; 2], len: usize) -> Option<Overlap> {
+        one.bases.len().min(other.bases.len()).checked_sub(len)?;
+        let (tenths, both) = (tenths_of_bits([one, other]), || one.laid_over(other, len));
+        let mismatches = both().filter(|(a, b)| a != b).count();
+        let of_matches = both().filter(|(a, b)| a == b).map(|(base, _)| tenths[is_gc(base)]);
+        let bits = of_matches.sum::<i32>() / 10 - BITS_OF_MISMATCH * mismatches as i32;
+        let least = x!("bits", LEAST_BITS) as i32;
+        (bits >= least - BITS_OF_DOUBT && mismatches <= 1 + len / BASES_PER_MISMATCH).then(|| {
+            let overlap = self.splice([one, other], len, x!("osingle", 9999) as usize);
+            Overlap { is_enough: overlap.is_enough && bits >= least, ..overlap }
+        })
     }
-}
-
-/// The overlap by which an end offers to be joined, given all that were found for it. Two ends are joined if both offer.
-pub fn sole_overlap<'a>(mut found: impl Iterator<Item = &'a Overlap>) -> Option<&'a Overlap> {
-    found.next().filter(|&first| first.is_enough && found.all(|it| it == first))
 }
 
 /// What a match of A or T says, and one of C or G. In sequence that is rich in a base, that matches more often by chance.
@@ -155,10 +98,6 @@ fn tenths_of_bits(tips: [&Tip; 2]) -> [i32; 2] {
 
 fn is_gc(base: u8) -> usize {
     usize::from(matches!(base, 1 | 2))
-}
-
-fn reversed(bases: &[u8]) -> impl Iterator<Item = u8> {
-    bases.iter().rev().map(|base| base ^ 3)
 }
 
 #[cfg(test)]

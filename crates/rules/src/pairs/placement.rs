@@ -2,8 +2,11 @@
 //!
 //! Here a *read* is the longest run of ACGT among its letters (the first, if several are equally long), cut to
 //! [`LONGEST_READ`] bases. The first [indexed](super::is_indexed) k-mer among its first [`SEARCHED_KMERS`] is looked
-//! up, and so is the last one among as many at its other end, [if that may lie elsewhere](needs_last_kmer). Each that
-//! is found gives a [`Placement`], and two equal placements count as one.
+//! up, and so is the last one among as many at its other end, [if that may lie elsewhere](needs_last_kmer). If the first is
+//! not found, one [from the middle](middle_kmers) may take its place. Each that is found gives a [`Placement`], and two equal
+//! placements count as one.
+
+use std::ops::Range;
 
 use super::{PairRules, Position};
 use crate::UnitigEnd;
@@ -12,6 +15,15 @@ use crate::UnitigEnd;
 pub const LONGEST_READ: usize = 400;
 /// How many k-mers at each end of a read are searched for one that is indexed.
 pub const SEARCHED_KMERS: usize = 32;
+/// How many are searched in its middle.
+pub const MIDDLE_KMERS: usize = 8;
+
+/// Where the k-mers start among which a read of `len` bases has its middle one, which is the first that is indexed. It has one only if its
+/// outer k-mers leave bases between them. The one variant that tells its copy of a repeat from the others may lie there.
+#[inline]
+pub fn middle_kmers(len: usize, k: usize) -> Option<Range<usize>> {
+    (len > 2 * k && !x!("nomid")).then(|| (len - k) / 2..(len - k) / 2 + MIDDLE_KMERS)
+}
 
 /// Whether the last k-mer of a read is looked up, given what was found for its first, and at which bases the two start.
 /// It is not if the anchor of the first reaches that far, because no other unitig can follow before the anchor ends.
