@@ -1,5 +1,7 @@
 # Leading on whole real genomes: ends that overlap, and uneven variants
 
+**The least overlap and the reach of one read [have since changed](thin-samples.md#the-rules-for-mostly-unique-genomes-again).**
+
 ## The problem
 
 On whole bacteria, the contigs of `a0476b4d` were shorter than those of MEGAHIT and SPAdes. Two samples were used here: *Listeria* (MiSeq, Nextera, 37x) and

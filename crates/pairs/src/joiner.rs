@@ -124,7 +124,7 @@ impl<'a> Joiner<'a> {
         let placed = || self.input.place(team, index, &self.placed);
         let recruiter = Recruiter::new(setting, &placed, batches);
         let layout = with_width!(rules.k, W => extend::<W>(team, setting, index, recruiter, memo, store, announce))?;
-        let spanning = placed()?;
+        let spanning = rules.uses_spans().then(placed).transpose()?;
         // A later team needs the index for the scaffolds, to place the batches of a lost node. Mate pairs need its room.
         if team.pool().is_short() || !batches.mate_libraries.is_empty() {
             index.free();
@@ -133,8 +133,8 @@ impl<'a> Joiner<'a> {
         if rules.is_mostly_unique {
             joins.join_overlaps(team)?;
         }
-        if rules.uses_spans() {
-            joins.use_spans(team, spanning)?;
+        if let Some(placed) = spanning {
+            joins.use_spans(team, placed)?;
         }
         announce(Step::Spell);
         joins.spell(team, self.circles.take().map_or_else(|| setting.graph.circles(team), |it| it.get(team))?)

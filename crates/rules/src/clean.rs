@@ -187,7 +187,7 @@ impl Rules {
         let own = unitig.mean_tenths();
         let shares_one_copy = |copy| 100 * own <= MOST_PERCENT_OF_VARIANT * copy && 2 * (own + other) <= 3 * copy;
         self.has_pairs
-            && self.is_mostly_unique && !x!("nominor")
+            && self.is_mostly_unique
             && !is_thin(self.copy_tenths)
             && (self.k as u64..=LONGEST_CHAIN * self.k as u64).contains(&unitig.kmers)
             && (5 * own / 2..=THIN_RATIO * own).contains(&other)

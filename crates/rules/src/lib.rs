@@ -86,8 +86,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-#[macro_use]
-pub mod x;
 pub mod agp;
 pub mod alternates;
 mod check;

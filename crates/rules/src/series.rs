@@ -203,7 +203,6 @@ impl Choice<'_> {
     /// The last k is the greatest at which the graph has few enough gaps. Each step up in k makes more unitigs unique, and so
     /// makes more anchors. That gain is large while k is small and shrinks as it grows, so a greater k must have more coverage.
     fn k_with_pairs(&self, guess: Guess, first: usize) -> usize {
-        if x!("k") { return x!("k", 0) as usize }
         let least = first.min(GAP_FILLING_K);
         let measured = if guess.depth(self.facts, first) >= LEAST_MEASURED_DEPTH { first } else { least };
         // Alleles that are all to be written must not have gaps either, however few they are.

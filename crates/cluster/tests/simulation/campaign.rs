@@ -49,6 +49,8 @@ pub enum Run {
     Paired,
     /// Like `Paired`, with faults aimed at the phases in which pairs join the unitigs.
     AimedAtPairs,
+    /// Like `AimedAtPairs`, with a sample whose tips overlap, or that needs its spans, or has a second genome.
+    RareSteps,
     /// Like `AimedAtPairs`, with mate pairs too.
     MatePairs,
     /// Like `Random`, but the shards are sent in groups, as those of the largest jobs are.
@@ -176,6 +178,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     let is_spanned = matches!(how, Run::LongReads) && crate::lanes::pair_up_with_long_reads(&mut workload);
     let is_assembled = matches!(how, Run::Hifi | Run::HifiBesidePairs)
         && crate::hifi::give_hifi_reads(&mut workload, matches!(how, Run::HifiBesidePairs));
+    let outcome = matches!(how, Run::RareSteps).then(|| crate::rare_steps::give_sample(&mut workload, &mut schedule));
     if let Run::Chromosomes = how {
         crate::chromosomes::order_instead(&mut workload);
         schedule::aim_at(&crate::chromosomes::PHASES, &mut schedule);
@@ -196,6 +199,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     | Run::Crews
     | Run::Paired
     | Run::AimedAtPairs
+    | Run::RareSteps
     | Run::MatePairs
     | Run::Libraries
     | Run::LongReads
@@ -281,6 +285,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     judge.count("jobs with mate pairs among the ordinary ones", usize::from(expected.distant.is_some()));
     judge.count("jobs that long reads make one contig of", usize::from(is_spanned));
     judge.count("jobs that HiFi reads make one contig of", usize::from(is_assembled));
+    outcome.flatten().inspect(|&what| judge.count(what, 1));
     judge.count("simulated seconds", judge.now().as_secs() as usize);
     Verdict { digest, tally: judge.tally() }
 }

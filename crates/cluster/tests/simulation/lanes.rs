@@ -15,7 +15,7 @@ use thresh_rules::trim::JUNCTION_HALVES;
 use crate::entropy::{one_in, pick};
 use crate::workload::{FIXED_STAMP, Input, Workload, assemble, bases, reverse_complement};
 
-type Pair = [Vec<u8>; 2];
+pub type Pair = [Vec<u8>; 2];
 
 /// Gives the workload one to three lanes, of which at least the first holds pairs.
 pub fn pair_up(workload: &mut Workload) {
@@ -39,7 +39,7 @@ pub fn pair_up_for_piles(workload: &mut Workload) {
 }
 
 /// The batches are `scale` times as large as usual.
-fn give_pairs(workload: &mut Workload, pairs: Vec<Pair>, scale: u64) {
+pub fn give_pairs(workload: &mut Workload, pairs: Vec<Pair>, scale: u64) {
     let (mut inputs, mut batches) = (Vec::new(), Vec::new());
     for (number, share) in pairs.chunks(pairs.len().div_ceil(fastrand::usize(1..=3))).enumerate() {
         let are_paired = number == 0 || !one_in(3);

@@ -81,7 +81,8 @@ impl Joins<'_> {
     }
 
     fn send_seeds(&self, bucket: usize, outbox: &mut Outbox) -> Result<()> {
-        let (unitigs, extensions) = (self.evidence.setting.graph.bucket(bucket)?, self.evidence.buckets[bucket].read()?);
+        let (unitigs, extensions) =
+            (self.evidence.setting.graph.bucket(bucket)?, self.evidence.buckets[bucket].read()?);
         self.seeking_ends(bucket)?.into_iter().try_for_each(|end| {
             PackedTip::with(end, &unitigs, &extensions, |tip| {
                 let send = |Seed { word, after }| outbox.send_by_hash(mix(word), &(word, after as u64, tip));

@@ -10,8 +10,7 @@ use std::sync::Arc;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::Priority;
-use thresh_rules::alternates::Origin;
-use thresh_rules::pairs::spans::{Doubt, Span};
+use thresh_rules::pairs::spans::Span;
 use thresh_rules::pairs::tips::sole_overlap;
 use thresh_shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Stage, Word, all_to_all};
 
@@ -56,24 +55,29 @@ type Question<'a> = (UnitigEnd, PackedTip<'a>, &'a [Word]);
 /// What an open end is told by an end that it has spans to.
 #[derive(Clone, Copy)]
 enum Reply {
-    Open { end: UnitigEnd, offers: bool },
-    Joined(Doubt),
+    /// That one is open too, and makes it no offer.
+    Open,
+    /// It is offered a join by this end.
+    Offer(UnitigEnd),
+    /// That one is the first end of this join.
+    Joined([UnitigEnd; 2]),
 }
 
 impl Record<'_> for Reply {
     fn write(&self, out: &mut Vec<Word>) {
         match *self {
-            Self::Open { end, offers } => (end.number() << 3 | u64::from(offers)).write(out),
-            Self::Joined(Doubt { join, is_alike, is_disputed }) => (join[0].number() << 3 | u64::from(is_disputed) << 2 | 2 | u64::from(is_alike), join[1]).write(out),
+            Self::Open => 0_u64.write(out),
+            Self::Offer(end) => (end.number() << 2 | 1).write(out),
+            Self::Joined([end, next]) => (end.number() << 2 | 2, next).write(out),
         }
     }
 
     fn take(words: &mut &[Word]) -> Self {
         let head = u64::take(words);
-        let (end, flag) = (UnitigEnd::from_number(head >> 3), head & 1 == 1);
-        match head & 2 {
-            0 => Self::Open { end, offers: flag },
-            _ => Self::Joined(Doubt { join: [end, Record::take(words)], is_alike: flag, is_disputed: head & 4 != 0 }),
+        match (head & 3, UnitigEnd::from_number(head >> 2)) {
+            (0, _) => Self::Open,
+            (1, end) => Self::Offer(end),
+            (_, end) => Self::Joined([end, Record::take(words)]),
         }
     }
 }
@@ -96,15 +100,21 @@ impl Joins<'_> {
             return Ok(());
         }
         let (Self { evidence, anchors, joins }, layout) = (self, ids.layout(team, questions.team_words() / 8));
-        let (_, replies) = all_to_all(team, layout, joins.iter_mut().enumerate().collect(), |(bucket, joins), outbox| {
-            let (anchors, extensions) = (anchors[bucket].read()?, evidence.buckets[bucket].read()?);
-            joins.update(|joins| Bucket { setting, bucket, anchors: &anchors, joins }.reply(&extensions, &questions, outbox))?
-        })?;
+        let (_, replies) =
+            all_to_all(team, layout, joins.iter_mut().enumerate().collect(), |(bucket, joins), outbox| {
+                let (anchors, extensions) = (anchors[bucket].read()?, evidence.buckets[bucket].read()?);
+                joins.update(|joins| {
+                    Bucket { setting, bucket, anchors: &anchors, joins }.reply(&extensions, &questions, outbox)
+                })?
+            })?;
         let layout = ids.layout(team, replies.team_words() / 16);
-        let (_, undone) = all_to_all(team, layout, joins.iter_mut().enumerate().collect(), |(bucket, joins), outbox| {
-            let (anchors, spans) = (anchors[bucket].read()?, spans[bucket].read()?);
-            joins.update(|joins| Bucket { setting, bucket, anchors: &anchors, joins }.decide(&spans, &replies, outbox))?
-        })?;
+        let (_, undone) =
+            all_to_all(team, layout, joins.iter_mut().enumerate().collect(), |(bucket, joins), outbox| {
+                let (anchors, spans) = (anchors[bucket].read()?, spans[bucket].read()?);
+                joins.update(|joins| {
+                    Bucket { setting, bucket, anchors: &anchors, joins }.decide(&spans, &replies, outbox)
+                })?
+            })?;
         team.map(joins.iter_mut().enumerate().collect(), |(bucket, joins)| {
             undone.take(bucket)?.records().try_for_each(|end| Ok(joins.update(|joins| joins.set(end, &[]))?))
         })?;
@@ -123,7 +133,8 @@ impl Joins<'_> {
                 let is_span = |[(has_one, one), (has_other, other)]: [(bool, _); 2]| {
                     has_one & has_other & rules.span(inserts, [one, other]).0
                 };
-                for [(_, one), (_, other)] in PlacedBlock::pairs_where(|pair| is_span(placements(pair))).map(placements) {
+                for [(_, one), (_, other)] in PlacedBlock::pairs_where(|pair| is_span(placements(pair))).map(placements)
+                {
                     for (_, end, span) in [[one, other], [other, one]].map(|both| rules.span(inserts, both)) {
                         let (rank, _) = ids.locate(end.unitig());
                         streams.send(rank, |bits| {
@@ -162,7 +173,8 @@ impl Joins<'_> {
         team.map(graph.buckets(), |bucket| {
             let (anchors, joins) = (self.anchors[bucket].read()?, self.joins[bucket].read()?);
             let all = graph.ids().of_local_bucket(bucket).zip(anchors.iter());
-            let ends = all.filter(|(_, it)| rules.has_spans(it.coverage(), it.role())).flat_map(|it| UnitigEnd::both(it.0));
+            let ends =
+                all.filter(|(_, it)| rules.has_spans(it.coverage(), it.role())).flat_map(|it| UnitigEnd::both(it.0));
             let (open, mut bits) = (Vec::from_iter(ends.filter(|&end| Join::is_free(&joins, end))), bits.lock());
             for place in open.into_iter().map(|end| end.place_from(graph.ids().local().start)) {
                 bits[place / 64] |= 1 << (place % 64);
@@ -215,12 +227,11 @@ impl Bucket<'_> {
         let unitigs = graph.bucket(self.bucket)?;
         for asked in all.chunk_by(|a, b| a.0 == b.0) {
             let end = asked[0].0;
-            let own = PackedTip::with(end, &unitigs, extensions, |tip| Ok(tip.unpacked()))?;
             let mut send = |to: PackedTip, reply| self.setting.send(outbox, to.end.unitig(), &(to.end, reply));
-            if let Some(Origin { end: next, gap }) = Join::of(self.joins, end, Outcome::Joined).map(Join::origin) {
-                let doubt = |tip: PackedTip| Doubt::new(&tip.unpacked(), &own, next, gap);
-                asked.iter().try_for_each(|&(_, tip, _)| send(tip, Reply::Joined(doubt(tip))))?;
+            if let Some(next) = self.joined_to(end) {
+                asked.iter().try_for_each(|&(_, tip, _)| send(tip, Reply::Joined([end, next])))?;
             } else if Join::is_free(self.joins, end) {
+                let own = PackedTip::with(end, &unitigs, extensions, |tip| Ok(tip.unpacked()))?;
                 let overlaps = Vec::from_iter(asked.iter().filter_map(|&(_, tip, spans)| {
                     let spans = Vec::from_iter(OfEnd::read_all(spans).map(|it| it.1));
                     rules.spanned_overlap(inserts, [&own, &tip.unpacked()], &spans)
@@ -228,7 +239,9 @@ impl Bucket<'_> {
                 let sole = sole_overlap(overlaps.iter());
                 offer(self.joins, end, sole);
                 let offers = |tip: PackedTip| sole.is_some_and(|it| it.neighbour == tip.end);
-                asked.iter().try_for_each(|&(_, tip, _)| send(tip, Reply::Open { end, offers: offers(tip) }))?;
+                asked.iter().try_for_each(|&(_, tip, _)| {
+                    send(tip, if offers(tip) { Reply::Offer(end) } else { Reply::Open })
+                })?;
             }
         }
         Ok(())
@@ -240,18 +253,18 @@ impl Bucket<'_> {
         let mut all = Vec::from_iter(replies.take(self.bucket)?.records::<(UnitigEnd, Reply)>());
         all.sort_unstable_by_key(|it| it.0);
         for replies in all.chunk_by(|a, b| a.0 == b.0) {
-            let (end, mut doubts) = (replies[0].0, Vec::new());
+            let (end, mut joins) = (replies[0].0, Vec::new());
             for &(_, reply) in replies {
                 match reply {
-                    Reply::Open { end: from, offers: true } => offers.push((end, from)),
-                    Reply::Open { .. } => {}
-                    Reply::Joined(doubt) => doubts.push(doubt),
+                    Reply::Offer(from) => offers.push((end, from)),
+                    Reply::Open => {}
+                    Reply::Joined(join) => joins.push(join),
                 }
             }
-            if doubts.len() == replies.len() {
+            if joins.len() == replies.len() {
                 let own = spans[spans.partition_point(|it| it.0 < end)..].iter().take_while(|it| it.0 == end);
                 let (own, behind) = (Vec::from_iter(own.map(|it| it.1)), self.joined_to(end.opposite()));
-                let undone = self.setting.rules.undone_join(self.anchor(end).coverage(), behind, &own, &doubts);
+                let undone = self.setting.rules.undone_join(self.anchor(end).coverage(), behind, &own, &joins);
                 undone.into_iter().flatten().try_for_each(|end| self.setting.send(outbox, end.unitig(), &end))?;
             }
         }

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use thresh_dna::reverse_complement_word;
 use thresh_reads::Batch;
-use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SHORT_MATE_SEED, SIGNATURE_BASES, MIDDLE_KMERS, middle_kmers, middle_start};
+use thresh_rules::pairs::{
+    LONGEST_READ, MIDDLE_KMERS, SEARCHED_KMERS, SHORT_MATE_SEED, SIGNATURE_BASES, middle_kmers, middle_start,
+};
 use thresh_shuffle::Word;
 
 use super::fingerprints::{Question, append_questions};
@@ -87,7 +89,8 @@ impl<'a> UsableReads<'a> {
     pub(super) fn middle_indexed(&self, k: usize) -> Option<Vec<u16>> {
         middle_kmers(self.parts.iter().map(|it| it[1]).max()? as usize, k)?;
         let first = |len: u32| middle_kmers(len as usize, k).map(|kmers| kmers.start);
-        let group = |&[start, len]: &[u32; 2]| self.bases_at(start as usize + first(len).map_or(0, |it| it + middle_start(k)));
+        let group =
+            |&[start, len]: &[u32; 2]| self.bases_at(start as usize + first(len).map_or(0, |it| it + middle_start(k)));
         let mut groups = Vec::from_iter(self.parts.iter().map(group));
         mark_indexed(&mut groups);
         let starts = self.parts.iter().zip(groups).map(|(&[_, len], marks)| {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use thresh_rules::UnitigEnd;
 use thresh_rules::pairs::Inserts;
-use thresh_rules::pairs::spans::{Doubt, Span};
+use thresh_rules::pairs::spans::Span;
 
 use super::anchors::Anchors;
 use super::consensus::Extended;
@@ -28,17 +28,17 @@ pub(super) fn use_spans(
     let (mut found, mut undone) = (BTreeMap::new(), Vec::new());
     for of_end in all.chunk_by(|a, b| a.0 == b.0) {
         let (end, spans) = (of_end[0].0, Vec::from_iter(of_end.iter().map(|it| it.1)));
-        let (own, mut overlaps, mut doubts) = (tip(anchors, ends, at(end)), Vec::new(), Vec::new());
+        let (own, mut overlaps, mut joins) = (tip(anchors, ends, at(end)), Vec::new(), Vec::new());
         for spans in spans.chunk_by(|a, b| a.neighbour == b.neighbour) {
             let other = tip(anchors, ends, at(spans[0].neighbour));
             if layout.is_free(at(other.end)) {
                 overlaps.extend(rules.spanned_overlap(inserts, [&own, &other], spans));
-            } else if let Some(join) = &layout.joins[at(other.end)] {
-                doubts.push(Doubt::new(&own, &other, UnitigEnd::from_number(join.neighbour as u64), join.gap));
+            } else if let Some(next) = joined_to(other.end) {
+                joins.push([other.end, next]);
             }
         }
         if !spans.iter().any(|span| layout.is_free(at(span.neighbour))) {
-            undone.extend(rules.undone_join(anchors.coverage(at(end) / 2), joined_to(end.opposite()), &spans, &doubts));
+            undone.extend(rules.undone_join(anchors.coverage(at(end) / 2), joined_to(end.opposite()), &spans, &joins));
         }
         found.insert(end, overlaps);
     }

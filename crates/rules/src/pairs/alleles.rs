@@ -94,7 +94,7 @@ impl PairRules {
         // The depth of a real library is too uneven to count on, but two copies are seldom read so unequally.
         let [one, other] = arms.map(|arm| self.depth(arm));
         let are_uneven = one.min(other) <= Depth::HALF && 2 * one.min(other).parts() <= one.max(other).parts();
-        let are_alleles = are_alleles || self.is_mostly_unique && are_uneven && !x!("nouneven");
+        let are_alleles = are_alleles || self.is_mostly_unique && are_uneven;
         let lesser = usize::from(arms[1].total_count < arms[0].total_count);
         let own_bases = (arms[lesser].kmers as usize).saturating_sub(self.k - 1);
         // No contig is shorter than k.

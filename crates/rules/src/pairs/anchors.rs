@@ -14,6 +14,11 @@ pub(crate) const LEAST_ANCHOR_KMERS: u64 = 20;
 /// A unitig that is deeper than one copy is still an anchor if it has this many k-mers. It may be an organelle's, or
 /// lie where coverage happens to be high. If it is a repeat, it has enough reads for their disagreement to show.
 const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;
+/// Reads are thin if they cover a base of one copy less often than this, in tenths.
+const LEAST_AMPLE_TENTHS: u64 = 180;
+/// In thin reads, chance gives a short unitig of one copy up to this depth. It is then an anchor from so many k-mers on.
+const DEEPEST_BY_CHANCE: Depth = Depth::percent(250);
+const LEAST_DEEPISH_ANCHOR_KMERS: u64 = 40;
 /// Only k-mers that are fewer than this many positions from an end of their anchor are looked up. That is far enough
 /// to find every pair that reaches over the end, and to measure inserts without bias.
 const INDEXED_KMERS: u64 = 1600;
@@ -210,14 +215,15 @@ impl PairRules {
     /// The same rules, with what is known of the round that has built the graph.
     pub fn after(self, round: &Rules) -> Self {
         let is_mostly_unique = round.has_pairs && round.is_mostly_unique;
-        Self { is_mostly_unique, collapses: self.collapses || is_mostly_unique && !x!("novar"), ..self }
+        Self { is_mostly_unique, collapses: self.collapses || is_mostly_unique, ..self }
     }
 
-    /// Whether the reads are thin, and yet the graph shows no alleles. Chance then decides how deep a short unitig is and where its reads
-    /// end, so less is asked of each, and [spans](super::spans) check the joins.
+    /// Whether the reads are thin, and yet the graph shows no alleles. Chance then decides how deep a short unitig is, and
+    /// [spans](super::spans) close gaps and check the joins.
     #[inline]
     pub fn is_thin_and_inbred(&self) -> bool {
-        self.copy_tenths < THIN_TENTHS && !self.may_be_heterozygous
+        let read_len = self.kmers_per_read + self.k as u64 - 1;
+        self.copy_tenths * read_len < LEAST_AMPLE_TENTHS * self.kmers_per_read && !self.may_be_heterozygous
     }
 
     /// The coverage that a unitig would have without GC bias, given how many of its bases are G or C. Every rule that
@@ -242,7 +248,12 @@ impl PairRules {
         let thirds = if self.is_highly_heterozygous { 3 } else { 2 };
         let of_alleles = if self.collapses && self.is_heterozygous { thirds * self.k as u64 / 3 } else { 0 };
         let least = LEAST_ANCHOR_KMERS.max(of_alleles);
-        unitig.kmers >= if self.depth(unitig).is_deep() { if self.is_thin_and_inbred() && self.depth(unitig) <= Depth::percent(x!("deepto", 250) as u32) { x!("deep", 40) as u64 } else { 100 } } else { least }
+        let least = match self.depth(unitig) {
+            depth if !depth.is_deep() => least,
+            depth if depth <= DEEPEST_BY_CHANCE && self.is_thin_and_inbred() => LEAST_DEEPISH_ANCHOR_KMERS,
+            _ => LEAST_DEEP_ANCHOR_KMERS,
+        };
+        unitig.kmers >= least
     }
 }
 

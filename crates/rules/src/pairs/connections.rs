@@ -243,7 +243,7 @@ impl PairRules {
             && connections.iter().all(|it| it.source != end);
         let has_other_copies = self.depth(anchor) > Depth::percent(300) && !by.depth.is_deep();
         self.step_back(end, anchor, by).is_some()
-            && (within_neighbour >= 0 || stop != Stop::Repeat && (stop != Stop::Disagreement || self.may_be_heterozygous || self.is_mostly_unique || anchor.has_alleles || !x!("offd")))
+            && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere
             && !has_other_copies
             && !self.crosses_array(connected, by, bases)

@@ -32,8 +32,8 @@
 //! pairs, or on an overlap of the anchors, and no chimeric fragment can make one by itself. [`Reach`] says how much is kept, so that
 //! few of the bases in a contig rest on one read.
 //!
-//! In a [mostly unique](PairRules::is_mostly_unique) genome all that was called is kept, so one read can close a gap. A chimeric one
-//! would have to lead to the very end of another anchor. Unconfirmed bases are still not written at an open end.
+//! In a [mostly unique](PairRules::is_mostly_unique) genome every dip counts as long, and any read may name the anchor that begins where one does. The
+//! [tips](super::tips) of the two sides close such a gap instead, so that each mends the errors of the other.
 
 use super::{Depth, PairRules};
 use crate::Coverage;
@@ -51,7 +51,8 @@ pub const MOST_MISMATCHES: usize = 4;
 pub const LONGEST_DIP: usize = 128;
 /// A *long* dip has more unconfirmed bases than this. A mate votes only after its first seed, so it confirms that many afterwards.
 const LONGEST_SHORT_DIP: usize = SEED;
-/// The most bases of a long dip that may be written before an anchor. Some are wrong as often as a base of a read is.
+/// The most bases of a long dip that may be written before an anchor. Some are wrong as often as a base of a read is, so none is written
+/// where [spans](super::spans) can close the gap from both sides.
 const MOST_UNCONFIRMED_WRITTEN: usize = SEED + 4;
 /// The last read leads into an anchor only if so many of the anchor's first bases are confirmed,
 const LEAST_CONFIRMED_IN_ANCHOR: usize = SEED;
@@ -125,8 +126,8 @@ pub struct Caller {
     is_surely_one_copy: bool,
     /// The number of k-mers in the anchors that have recruited the reads.
     anchor_kmers: u64,
-    is_trusted: bool,
     crosses_dips: bool,
+    most_unconfirmed: usize,
     is_mostly_unique: bool,
     k: usize,
 }
@@ -141,8 +142,8 @@ impl PairRules {
             expects_alleles: self.expects_alleles(anchors.has_alleles) && odds >= 0,
             is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT && !is_one_allele,
             anchor_kmers: anchors.kmers,
-            is_trusted: self.is_thin_and_inbred() && (anchors.kmers as i64 > x!("dipk", 0) * self.k as i64 / 10 || self.depth(anchors) >= Depth::percent(x!("dipd", 399) as u32)),
             crosses_dips: false,
+            most_unconfirmed: if self.uses_spans() { 0 } else { MOST_UNCONFIRMED_WRITTEN },
             is_mostly_unique: self.is_mostly_unique,
             k: self.k,
         }
@@ -155,7 +156,7 @@ impl Caller {
     /// An anchor that one or two substitutions could make may be an error that recurs in a repeat. Each of its reads then
     /// comes from another copy, so no single one of them is followed.
     pub fn for_later_extension(self) -> Self {
-        Self { crosses_dips: self.anchor_kmers > 2 * self.k as u64 || self.is_trusted, ..self }
+        Self { crosses_dips: self.anchor_kmers > 2 * self.k as u64, ..self }
     }
 
     /// The overlaps that are tried, in this order, when no read covers the next position. For each, the mates that have not
@@ -173,7 +174,8 @@ impl Caller {
             contested: None,
             long_dip: None,
             trusts_last_read: true,
-            keeps_all: self.is_mostly_unique && !x!("nokeep"),
+            most_unconfirmed: self.most_unconfirmed,
+            is_mostly_unique: self.is_mostly_unique,
             k: self.k,
         }
     }
@@ -196,7 +198,7 @@ impl Caller {
             let is_long_dip_in_tandem_repeat = || dip >= MOST_UNCONFIRMED_WRITTEN && consensus.ends_in_tandem_repeat();
             return match top - rival {
                 2.. => Call::Clear(base),
-                1 if self.crosses_dips && (self.anchor_kmers > 2 * self.k as u64 || (dip as i64) < x!("sdip", 999) && (rival == 0 || !x!("srival")) && (x!("sone", 0) == 0 || (of_overhangs()[base as usize] > 0) == (x!("sone", 0) == 1))) && dip < LONGEST_DIP && !is_long_dip_in_tandem_repeat() => {
+                1 if self.crosses_dips && dip < LONGEST_DIP && !is_long_dip_in_tandem_repeat() => {
                     Call::Unconfirmed(base)
                 }
                 _ => Call::Stop(Stop::OutOfReads),
@@ -216,7 +218,7 @@ impl Caller {
             Call::Allele(base)
         } else if consensus.has_tandem_repeat() {
             Call::Stop(Stop::Repeat)
-        } else if top >= 3 * rival || self.is_mostly_unique && !self.is_deep && !x!("no32") && rival == 2 && top > rival {
+        } else if top >= 3 * rival || self.is_mostly_unique && !self.is_deep && rival == 2 && top > rival {
             // Two mates that overlap share the errors of their fragment.
             Call::Contested(base)
         } else if self.is_deep {
@@ -243,7 +245,8 @@ pub struct Reach {
     long_dip: Option<usize>,
     /// Whether the reads in the last dip had long agreed with others before it.
     trusts_last_read: bool,
-    keeps_all: bool,
+    most_unconfirmed: usize,
+    is_mostly_unique: bool,
     k: usize,
 }
 
@@ -256,7 +259,8 @@ impl Reach {
                 let dip = self.called - self.confirmed;
                 self.trusts_last_read = (dip == 0 || self.trusts_last_read)
                     && mates.all(|start| start + LEAST_CONFIRMED_IN_MATE <= self.confirmed as i32);
-                self.long_dip = self.long_dip.or((dip == x!("short", 16) as usize).then_some(self.confirmed));
+                let is_long = self.is_mostly_unique || dip == LONGEST_SHORT_DIP;
+                self.long_dip = self.long_dip.or(is_long.then_some(self.confirmed));
             }
             Call::Clear(_) => self.confirmed = self.called + 1,
             _ => (self.contested, self.confirmed) = (self.contested.or(Some(self.called)), self.called + 1),
@@ -273,12 +277,12 @@ impl Reach {
 
     /// The length of the consensus that is kept, and why it ends there, given why the calling ended.
     pub fn kept(&self, stop: Stop) -> (usize, Stop) {
-        if self.keeps_all {
-            let limit = self.long_dip.map_or(usize::MAX, |start| start + x!("uunconf", 999) as usize + self.k);
-            return (self.called.min(limit), if limit < self.confirmed { Stop::OutOfReads } else { stop });
-        }
-        let limit = self.long_dip.map_or(usize::MAX, |start| start + x!("unconf", 0) as usize + self.k);
-        let by_one_read = if self.trusts_last_read { (self.k as i64 - x!("inanchor", 16)).max(0) as usize } else { 0 };
+        let limit = self.long_dip.map_or(usize::MAX, |start| start + self.most_unconfirmed + self.k);
+        let by_one_read = match self.trusts_last_read {
+            _ if self.is_mostly_unique => self.k,
+            true => self.k.saturating_sub(LEAST_CONFIRMED_IN_ANCHOR),
+            false => 0,
+        };
         let len = limit.min(self.called).min(self.confirmed + by_one_read);
         (len, if limit < self.confirmed { Stop::OutOfReads } else { stop })
     }

@@ -41,7 +41,8 @@
 //!    [some hops](ROUTING_HOPS) before and after each time. Then two ends are joined if each
 //!    [offers](PairRules::offers_join) that to the other, and if the anchors [agree well enough](PairRules::may_overlap) where they
 //!    overlap. Where alleles are collapsed, an end is *refused* if it offers to join a fork that offers to join another.
-//!    In a mostly unique genome, the ends that are left are then joined if their last bases [overlap](overlaps).
+//!    In a mostly unique genome, the ends that are left are then joined if their last bases [overlap](overlaps). There, and in thin
+//!    reads, the pairs that lie in two anchors then [join further ends, and undo some joins](spans).
 //!    Last, chains are joined through a repeat of two copies, if one of them [leads back to it](loops).
 //! 9. **Spell** each chain of joined anchors, with the sequence of each connection between them. A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. One that is
@@ -96,7 +97,7 @@ pub use self::inserts::{CoarseSample, InsertSample, Inserts, LONGEST_INSERT, Roo
 pub use self::paths::{
     Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, PROBE_SPACING, is_worth_extending_again,
 };
-pub use self::placement::{LONGEST_READ, Placement, SEARCHED_KMERS, MIDDLE_KMERS, middle_kmers, needs_last_kmer};
+pub use self::placement::{LONGEST_READ, MIDDLE_KMERS, Placement, SEARCHED_KMERS, middle_kmers, needs_last_kmer};
 pub use self::recruit::{Recruit, SIGNATURE_BASES, Signature};
 pub use self::routes::{ROUTING_HOPS, Route, TOLD_ANCHORS};
 pub use self::written::FLANK_BASES;

@@ -11,8 +11,8 @@ use super::consensus::Stop;
 use super::tips::{Overlap, TIP_CONTEXT, Tip, reversed};
 use crate::{Coverage, UnitigEnd};
 
-/// An overlap needs so many bits, which is about 16 bases. Among a million tips, chance then joins one in 3,000, and fewer among fewer.
-const LEAST_BITS: i32 = 32;
+/// An overlap needs so many bits, which is about 15 bases. Among a million tips, chance then joins about one in a thousand.
+const LEAST_BITS: i32 = 30;
 /// An overlap that lacks no more bits than this is still a rival.
 const BITS_OF_DOUBT: i32 = 4;
 /// The length of a seed.
@@ -37,12 +37,10 @@ pub struct Seed {
     pub after: usize,
 }
 
-fn seed_len() -> usize { (x!("bits", LEAST_BITS) as usize - 4) / 2 }
-
 impl Tip {
     /// Its seeds.
     pub fn seeds(&self) -> impl Iterator<Item = Seed> {
-        let words = self.bases.windows(seed_len()).rev().enumerate();
+        let words = self.bases.windows(SEED_LEN).rev().enumerate();
         words.filter(|(after, _)| *after < DENSE_SEEDS || after.is_multiple_of(SEED_SPACING)).map(|(after, bases)| {
             let pack = |word, base| word << 2 | u64::from(base);
             Seed { word: bases.iter().copied().fold(0, pack).min(reversed(bases).fold(0, pack)), after }
@@ -59,7 +57,7 @@ impl PairRules {
     /// Whether an end that is neither joined nor refused seeks an overlap, given why its extension has stopped, and whether
     /// that has run into any anchor.
     pub fn seeks_overlap(&self, anchor: Coverage, stop: Stop, has_hits: bool) -> bool {
-        stop != Stop::Repeat && !has_hits && !self.depth(anchor).is_deep() && !x!("notips")
+        stop != Stop::Repeat && !has_hits && !self.depth(anchor).is_deep()
     }
 
     /// The overlaps of the tips that have one word as a seed. Each is given for both of its ends.
@@ -68,7 +66,7 @@ impl PairRules {
         let pairs = seeds.iter().flat_map(|one| seeds.iter().map(move |other| [one, other]));
         let pairs = pairs.filter(|[one, other]| one.1.end.unitig() < other.1.end.unitig());
         let overlap = |[&(seed, one), &(other_seed, other)]: [&(Seed, &Tip); 2]| {
-            let overlap = self.overlap([one, other], seed.after + seed_len() + other_seed.after)?;
+            let overlap = self.overlap([one, other], seed.after + SEED_LEN + other_seed.after)?;
             Some([(other.end, overlap.seen_towards(one.end)), (one.end, overlap)])
         };
         pairs.filter_map(overlap).flatten().collect()
@@ -81,10 +79,9 @@ impl PairRules {
         let mismatches = both().filter(|(a, b)| a != b).count();
         let of_matches = both().filter(|(a, b)| a == b).map(|(base, _)| tenths[is_gc(base)]);
         let bits = of_matches.sum::<i32>() / 10 - BITS_OF_MISMATCH * mismatches as i32;
-        let least = x!("bits", LEAST_BITS) as i32;
-        (bits >= least - BITS_OF_DOUBT && mismatches <= 1 + len / BASES_PER_MISMATCH).then(|| {
-            let overlap = self.splice([one, other], len, x!("osingle", 9999) as usize);
-            Overlap { is_enough: overlap.is_enough && bits >= least, ..overlap }
+        (bits >= LEAST_BITS - BITS_OF_DOUBT && mismatches <= 1 + len / BASES_PER_MISMATCH).then(|| {
+            let overlap = self.splice([one, other], len, usize::MAX);
+            Overlap { is_enough: overlap.is_enough && bits >= LEAST_BITS, ..overlap }
         })
     }
 }
@@ -105,19 +102,18 @@ mod tests {
     use super::*;
     use crate::Options;
     use crate::pairs::DepthSurvey;
+    use crate::pairs::tips::sole_overlap;
 
     fn random(len: usize, seed: u64) -> Vec<u8> {
         let mut rng = fastrand::Rng::with_seed(seed);
         Vec::from_iter((0..len).map(|_| rng.u8(..4)))
     }
 
-    /// What the first of some tips offers, if there are so many in all. Each has 100 bases of its anchor.
-    fn offer(tips: &[Vec<u8>], count: u64) -> Option<Overlap> {
+    /// What the first of some tips offers, if each has 100 bases of its anchor and is not sure of its last 5.
+    fn offer(tips: &[Vec<u8>]) -> Option<Overlap> {
         let rules = DepthSurvey::new(Some(100)).rules(&Options::DEFAULT, 61, |k| 151 - k as u64);
-        let tip =
-            |(id, bases): (u64, &Vec<u8>)| Tip { end: UnitigEnd::both(id)[1], of_anchor: 100, bases: bases.clone() };
-        let (rules, tips) = (rules.for_overlaps(count), Vec::from_iter((0..).zip(tips).map(tip)));
-        let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| rules.seeds(tip).map(move |seed| (seed, tip))));
+        let tips = Vec::from_iter((0..).zip(tips).map(|(id, bases)| Tip::for_test(id, bases, bases.len() - 105)));
+        let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| tip.seeds().map(move |seed| (seed, tip))));
         seeds.sort_by_key(|it| it.0.word);
         let found = Vec::from_iter(seeds.chunk_by(|a, b| a.0.word == b.0.word).flat_map(|it| rules.overlaps(it)));
         sole_overlap(found.iter().filter(|it| it.0 == tips[0].end).map(|it| &it.1)).cloned()
@@ -129,10 +125,9 @@ mod tests {
     }
 
     #[test]
-    fn more_tips_need_a_longer_overlap() {
-        let is_joined = |overlap, count| offer(&tips_of(&random(300, 1), overlap), count).is_some();
-        assert_eq!([11, 14].map(|overlap| is_joined(overlap, 2)), [false, true]);
-        assert_eq!([14, 17, 20].map(|overlap| is_joined(overlap, 1 << 20)), [false, false, true]);
+    fn a_short_overlap_is_not_enough() {
+        let is_joined = |overlap| offer(&tips_of(&random(300, 1), overlap)).is_some();
+        assert_eq!([11, 14, 17].map(is_joined), [false, false, true]);
     }
 
     #[test]
@@ -141,7 +136,7 @@ mod tests {
             let genome = random(330, overlap as u64);
             let mut tips = tips_of(&genome, overlap);
             tips[0][169] ^= 1;
-            assert_eq!(offer(&tips, 2).map(|it| it.between), Some(genome[100..230].to_vec()), "{overlap}");
+            assert_eq!(offer(&tips).map(|it| it.between), Some(genome[100..230].to_vec()), "{overlap}");
         }
     }
 
@@ -150,8 +145,8 @@ mod tests {
         let genome = random(300, 2);
         let [one, other] = tips_of(&genome, 40);
         let rival = reversed(&[&genome[150..170], &random(130, 3)[..]].concat()).collect();
-        assert_eq!(offer(&[one, other, rival], 3), None);
+        assert_eq!(offer(&[one, other, rival]), None);
         let array = [random(130, 4), random(15, 5).repeat(4), random(130, 6)].concat();
-        assert_eq!(offer(&tips_of(&array, 35), 2), None);
+        assert_eq!(offer(&tips_of(&array, 35)), None);
     }
 }

@@ -22,7 +22,7 @@ pub const MIDDLE_KMERS: usize = 8;
 /// outer k-mers leave bases between them. The one variant that tells its copy of a repeat from the others may lie there.
 #[inline]
 pub fn middle_kmers(len: usize, k: usize) -> Option<Range<usize>> {
-    (len > 2 * k && !x!("nomid")).then(|| (len - k) / 2..(len - k) / 2 + MIDDLE_KMERS)
+    (len > 2 * k).then(|| (len - k) / 2..(len - k) / 2 + MIDDLE_KMERS)
 }
 
 /// Whether the last k-mer of a read is looked up, given what was found for its first, and at which bases the two start.

@@ -17,12 +17,14 @@ use crate::{Coverage, UnitigEnd};
 
 /// The least overlap of two tips that have a span. Chance gives it to one pair of ends in 50,000.
 const LEAST_OVERLAP: usize = 8;
-/// An overlap may have one mismatch if it has so many bases.
-const BASES_PER_MISMATCH: usize = 30;
-/// The most bases of such a join that rest on one read.
+/// An overlap may have one mismatch for so many bases, up to a limit.
+const BASES_PER_MISMATCH: usize = 20;
+const MOST_MISMATCHES: usize = 2;
+/// The most bases of such a join that rest on one read, unless the genome is mostly unique.
 const MOST_UNSURE: usize = 10;
-/// Two tips that share a word of this length are of copies of one sequence.
-const SHARED_WORD: usize = 24;
+/// An error can put a read into a short anchor of another copy, and a fragment can be chimeric. So it takes so many fragments to undo
+/// a join, and to join such an anchor.
+const SURE_FRAGMENTS: usize = 2;
 
 /// A pair whose reads point out of the ends of two anchors, as one of those sees it. Spans that are equal are copies of one fragment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,29 +42,10 @@ impl Span {
     }
 }
 
-/// What an open end learns of a joined end to which it has spans.
-#[derive(Clone, Copy, Debug)]
-pub struct Doubt {
-    /// That end, and the one that it is joined to.
-    pub join: [UnitigEnd; 2],
-    /// Whether the tips of the first and of the open end [are alike](Tip::is_like).
-    pub is_alike: bool,
-    /// Whether the reads of the first disagree.
-    pub is_disputed: bool,
-}
-
-impl Doubt {
-    /// That of an `open` end about one that is `joined` to `next`.
-    pub fn new(open: &Tip, joined: &Tip, next: UnitigEnd, gap: i32) -> Self {
-        let by_word = open.gap_by_word(joined);
-        Self { join: [joined.end, next], is_alike: by_word.is_some(), is_disputed: by_word.is_some_and(|it| it <= gap + x!("cm", -9999) as i32) }
-    }
-}
-
 impl PairRules {
-    /// Whether spans are used.
+    /// Whether spans are used. In deep reads of a repetitive genome they add a hundredth to the length, and more false joins.
     pub fn uses_spans(&self) -> bool {
-        x!("spans", 1) == 1 && (self.is_thin_and_inbred() || self.is_mostly_unique)
+        self.is_thin_and_inbred() || self.is_mostly_unique
     }
 
     /// Whether the ends of a unitig have spans.
@@ -78,60 +61,99 @@ impl PairRules {
         (is_span, own.end, Span { neighbour: other.end, distances: [own, other].map(|it| -it.from_end as u16) })
     }
 
-    /// The overlap of two open ends that have these spans to each other, as the first sees it.
+    /// The overlap of two open ends that have these spans to each other, as the first sees it. They are without copies.
     pub fn spanned_overlap(&self, inserts: &Inserts, [one, other]: [&Tip; 2], spans: &[Span]) -> Option<Overlap> {
+        let has_short_anchor = one.of_anchor.min(other.of_anchor) <= 2 * self.k;
         let suits = |&len: &usize| {
-            let allowed = (len / x!("lper", BASES_PER_MISMATCH) as usize).min(x!("lmis", 1) as usize);
+            let (gap, allowed) = (one.gap_to(other, len), (len / BASES_PER_MISMATCH).min(MOST_MISMATCHES));
+            let fitting = || spans.iter().filter(|span| inserts.allows(span.in_anchors() + gap)).count();
             one.laid_over(other, len).filter(|(a, b)| a != b).nth(allowed).is_none()
-                && spans.iter().filter(|span| inserts.allows(span.in_anchors() + one.gap_to(other, len))).count() > usize::from(!self.is_mostly_unique && one.gap_to(other, len) as i64 > x!("lgap", 999) && (one.of_anchor.min(other.of_anchor) as i64) < x!("lanc", 999) && len as i64 > x!("llen", 0))
+                && fitting() >= if has_short_anchor { SURE_FRAGMENTS } else { 1 }
         };
-        let mut lens = (x!("lmin", LEAST_OVERLAP) as usize..=one.bases.len().min(other.bases.len())).filter(suits);
+        let mut lens = (LEAST_OVERLAP..=one.bases.len().min(other.bases.len())).filter(suits);
         let len = lens.next().filter(|_| [one.stop, other.stop] == [Stop::OutOfReads; 2] && lens.next().is_none())?;
-        Some(self.splice([one, other], len, if self.is_mostly_unique { x!("usingle", 999) } else { x!("lsingle", MOST_UNSURE) } as usize)).filter(|it| it.is_enough)
+        let most_unsure = if self.is_mostly_unique { usize::MAX } else { MOST_UNSURE };
+        Some(self.splice([one, other], len, most_unsure)).filter(|it| it.is_enough)
     }
 
-    /// The join that an open end undoes, if it has no span to another open end. Its `spans` are in order and without copies. `behind` is the
-    /// anchor that its other end is joined to.
+    /// Which of some `joins` an open end undoes, if it has no span to another open end. It has spans to the first end of each, and all
+    /// its `spans` are without copies. `behind` is the end that its anchor's other end is joined to.
     ///
-    /// An error can put a read into another copy of a repeat, and a fragment can be chimeric, so one fragment is not enough.
+    /// The other allele of a site is open beside a join too, so none is undone where there may be alleles.
     pub fn undone_join(
         &self,
         anchor: Coverage,
         behind: Option<UnitigEnd>,
         spans: &[Span],
-        doubts: &[Doubt],
+        joins: &[[UnitigEnd; 2]],
     ) -> Option<[UnitigEnd; 2]> {
-        if self.may_be_heterozygous && !x!("chet") || anchor.has_alleles || behind.is_none() && anchor.kmers as i64 <= x!("clone", 0) * self.k as i64 / 10 || x!("nocut") {
-            return None;
-        }
-        let doubts = doubts.iter().filter(|it| behind.is_none_or(|behind| behind.unitig() != it.join[0].unitig()));
-        let spans_of = |doubt: &Doubt| {
-            let end = doubt.join[0];
-            spans.iter().filter(move |span| span.neighbour == end)
-        };
-        let mut starts = doubts.clone().flat_map(spans_of).map(|span| span.distances[0]);
-        let first = starts.next()?;
-        let are_several = starts.any(|start| start != first) || anchor.kmers as i64 > x!("ckm", 9999999);
-        let shown = doubts.filter(|it| match x!("cmode", 1) { 0 => it.is_disputed, 1 => it.is_disputed || spans_of(it).count() > 1, 2 => it.is_disputed || spans_of(it).count() > 1 && !it.is_alike, 3 => it.is_disputed && are_several || spans_of(it).count() > 1 && !it.is_alike, _ => it.is_disputed || spans_of(it).count() > 2});
+        let spans_to = |end: UnitigEnd| spans.iter().filter(move |span| span.neighbour == end);
+        let joins = joins.iter().filter(|[end, _]| {
+            spans_to(*end).count() >= SURE_FRAGMENTS && behind.is_none_or(|behind| behind.unitig() != end.unitig())
+        });
         // The nearest anchor holds the most of its pairs.
-        Some(shown.max_by_key(|it| (spans_of(it).map(Span::in_anchors).min().unwrap() * x!("cbest", 1) as i32, it.join))?.join)
+        let nearest = joins.max_by_key(|[end, _]| (spans_to(*end).map(Span::in_anchors).min(), end));
+        nearest.copied().filter(|_| !(self.may_be_heterozygous || anchor.has_alleles))
     }
 }
 
-impl Tip {
-    /// The number of bases between its anchor and that of a tip that faces it, going by the last word that they share.
-    fn gap_by_word(&self, other: &Self) -> Option<i32> {
-        let words = |bases: &mut dyn Iterator<Item = u8>| {
-            let words = bases.scan(0, |word, base| {
-                *word = *word >> 2 | u64::from(base) << (2 * SHARED_WORD - 2);
-                Some(*word)
-            });
-            Vec::from_iter(words.skip(SHARED_WORD - 1))
-        };
-        let (own, others) = (words(&mut self.bases.iter().copied()), words(&mut other.facing()));
-        let mut tried = own.iter().rev().enumerate().step_by(WORD_SPACING);
-        let overlap = tried.find_map(|(after, word)| Some(after + SHARED_WORD + others.iter().position(|it| it == word)?))?;
-        Some(self.gap_to(other, overlap))
+#[cfg(test)]
+mod tests {
+    use thresh_dna::Spectrum;
+
+    use super::*;
+    use crate::Options;
+    use crate::pairs::DepthSurvey;
+    use crate::pairs::tips::reversed;
+
+    fn rules(k: usize) -> PairRules {
+        DepthSurvey::new(Some(70)).rules(&Options::DEFAULT, k, |k| 151 - k as u64)
+    }
+
+    fn span(neighbour: u64, distances: [u16; 2]) -> Span {
+        Span { neighbour: UnitigEnd::both(neighbour)[1], distances }
+    }
+
+    /// Whether two anchors of 100 bases are joined rightly across a gap, if their extensions overlap by 12 bases. The first is not sure
+    /// of its last `unsure`. Inserts have 300 to 500 bases.
+    fn is_joined(k: usize, gap: usize, unsure: usize, spans: &[Span]) -> bool {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let genome = Vec::from_iter((0..200 + gap).map(|_| rng.u8(..4)));
+        let one = Tip::for_test(0, &genome[..160], 60 - unsure);
+        let other = Tip::for_test(1, &Vec::from_iter(reversed(&genome[148..])), gap - 48);
+        let (ranges, sizes) = (vec![300..=500], Spectrum::default());
+        let inserts =
+            Inserts { ranges, longest: 500, inward_percent: 100, found_percent: 100, sizes, quartiles: [400; 3] };
+        let overlap = rules(k).spanned_overlap(&inserts, [&one, &other], spans);
+        overlap.inspect(|it| assert_eq!(it.between, genome[100..100 + gap])).is_some()
+    }
+
+    #[test]
+    fn a_short_overlap_joins_two_ends_if_the_insert_of_a_span_suits_it() {
+        assert_eq!([219, 220].map(|bases| is_joined(41, 80, 0, &[span(1, [100, bases - 100])])), [false, true]);
+    }
+
+    #[test]
+    fn few_bases_of_a_join_rest_on_one_read() {
+        assert_eq!([22, 23].map(|unsure| is_joined(41, 80, unsure, &[span(1, [150, 150])])), [true, false]);
+    }
+
+    #[test]
+    fn a_short_anchor_needs_two_fragments() {
+        let spans = [span(1, [130, 130]), span(1, [120, 150])];
+        assert_eq!(
+            [(61, 1), (61, 2), (41, 1)].map(|(k, count)| is_joined(k, 120, 0, &spans[..count])),
+            [false, true, true]
+        );
+    }
+
+    #[test]
+    fn two_fragments_undo_the_nearest_join_unless_there_may_be_alleles() {
+        let joins = [[1, 2], [3, 4]].map(|ids| ids.map(|id| UnitigEnd::both(id)[1]));
+        let spans = [span(1, [60, 70]), span(1, [70, 70]), span(3, [150, 140]), span(3, [160, 170])];
+        let anchor = Coverage::new(100, 700);
+        let undone = [1, 3, 4].map(|count| rules(61).undone_join(anchor, None, &spans[..count], &joins));
+        assert_eq!(undone, [None, Some(joins[0]), Some(joins[1])]);
+        assert_eq!(rules(61).undone_join(Coverage { has_alleles: true, ..anchor }, None, &spans, &joins), None);
     }
 }
-const WORD_SPACING: usize = 12;

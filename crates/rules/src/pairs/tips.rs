@@ -1,14 +1,14 @@
 //! The last bases of an end, and how two that overlap are spliced. [`overlaps`](super::overlaps) and [`spans`](super::spans) say which
 //! are tried.
 
+use std::cmp::Ordering;
+
 use super::PairRules;
 use super::consensus::{Consensus, Stop};
 use crate::UnitigEnd;
 
 /// A tip begins with up to so many bases of its anchor.
 pub const TIP_CONTEXT: usize = 256;
-/// A tandem repeat is sought so far into each anchor.
-const SEARCHED_CONTEXT: usize = 256;
 
 /// The last bases of an end, on the strand that runs out through it.
 #[derive(Clone, Debug)]
@@ -66,29 +66,30 @@ impl Tip {
 }
 
 impl PairRules {
-    /// Splices two tips by their last `len` bases, and gives the overlap as the first sees it. It is not enough if more than
-    /// `most_unsure` bases are in doubt in one tip and missing from the other, or if the two differ at a base of which both are as sure.
+    /// Splices two tips by their last `len` bases, and gives the overlap as the first sees it. Where they differ, the one that
+    /// is surer decides. It is not enough if neither is, or if more than
+    /// `most_unsure` bases are in doubt in one tip and missing from the other.
     pub(super) fn splice(&self, [one, other]: [&Tip; 2], len: usize, most_unsure: usize) -> Overlap {
         let (start, gap) = (one.bases.len() - len, one.gap_to(other, len));
         let mut all = Vec::from_iter(one.bases[..start].iter().copied().chain(other.facing()));
         let (second_starts, second_is_sure) = (all.len() - other.of_anchor, all.len() - other.sure());
         let (mut is_settled, mut of_anchors) = (true, 0);
-        for at in (start..one.bases.len()).filter(|&at| one.bases[at] != other.bases[other.bases.len() - 1 - (at - start)] ^ 3) {
+        for (at, (base, _)) in (start..).zip(one.laid_over(other, len)).filter(|(_, (a, b))| a != b) {
             let own = u8::from(at < one.sure()) + u8::from(at < one.of_anchor);
             let others = u8::from(at >= second_is_sure) + u8::from(at >= second_starts);
-            of_anchors += usize::from(own + others == 4);
-            is_settled &= own != others || own == 2 && x!("sanch", 1) == 1 || x!("half");
-            if own > others || own == others && at < start + len / 2 {
-                all[at] = one.bases[at];
+            match own.cmp(&others) {
+                Ordering::Greater => all[at] = base,
+                Ordering::Less => {}
+                Ordering::Equal if at < one.of_anchor => of_anchors += 1,
+                Ordering::Equal => is_settled = false,
             }
         }
         let unsure = start.saturating_sub(one.sure()) + second_is_sure.saturating_sub(one.bases.len());
-        let are_apart = -gap < one.of_anchor.min(other.of_anchor) as i32 && self.may_overlap(of_anchors);
+        let can_splice = -gap < one.of_anchor.min(other.of_anchor) as i32 && self.may_overlap(of_anchors);
+        // An overlap does not count the units of an array. A unit may be long, so both tips are searched whole.
+        let is_enough = is_settled && can_splice && unsure <= most_unsure && !all.has_tandem_repeat();
         let between = all.get(one.of_anchor..second_starts).unwrap_or_default().to_vec();
-        // An overlap does not count the units of an array.
-        let context = x!("tctx", SEARCHED_CONTEXT) as usize;
-        let is_array = || all[one.of_anchor.saturating_sub(context).min(second_starts)..all.len().min(second_starts + context).max(one.of_anchor.min(all.len()))].has_tandem_repeat();
-        Overlap { neighbour: other.end, gap, between, is_enough: is_settled && are_apart && unsure <= most_unsure && !is_array() }
+        Overlap { neighbour: other.end, gap, between, is_enough }
     }
 }
 
@@ -101,4 +102,12 @@ impl Overlap {
 
 pub(super) fn reversed(bases: &[u8]) -> impl Iterator<Item = u8> {
     bases.iter().rev().map(|base| base ^ 3)
+}
+
+#[cfg(test)]
+impl Tip {
+    /// The tip of the last end of a unitig, of which it has 100 bases.
+    pub(super) fn for_test(id: u64, bases: &[u8], uncontested: usize) -> Self {
+        Self { end: UnitigEnd::both(id)[1], bases: bases.to_vec(), of_anchor: 100, uncontested, stop: Stop::OutOfReads }
+    }
 }

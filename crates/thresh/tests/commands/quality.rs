@@ -52,7 +52,7 @@ fn wheat() {
 
 #[test]
 fn thin_wheat() {
-    let floor = Quality { genome_fraction: 88.7, exact_aung: 9_200.0, cuts_per_mb: 3.8, duplication: 1.025 };
+    let floor = Quality { genome_fraction: 90.7, exact_aung: 11_600.0, cuts_per_mb: 3.8, duplication: 1.025 };
     assert_at_least("--profile wheat --coverage 12", floor);
 }
 
@@ -76,7 +76,7 @@ fn bacterium_with_dropouts() {
 
 #[test]
 fn bacterium_after_tagmentation() {
-    let floor = Quality { genome_fraction: 98.3, exact_aung: 7350.0, cuts_per_mb: 3.1, duplication: 1.01 };
+    let floor = Quality { genome_fraction: 98.3, exact_aung: 10_800.0, cuts_per_mb: 2.1, duplication: 1.01 };
     assert_at_least("--profile haploid --coverage 25 --insert-size 250 --cut-sites 0.02", floor);
 }
 
