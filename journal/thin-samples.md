@@ -102,3 +102,6 @@ The third was built, with every dip as long. The last would be level with SPAdes
 | Of *S. aureus* | 4.85 and 6.96 | 4.78 and 6.87 | 4.68 and 6.77 |
 
 Among a million tips, 28 bits would join one in 250 by chance. One join moves the NGA50 of *Listeria* by a tenth, so that did not decide.
+
+On a fresh seed, 18 such samples have 144 wrong 31-mers in a million, for 130 with `a0476b4d`. So a tenth more is left.
+Three even PCR libraries of 3 Mb have 18 cuts together, for 23 with `a0476b4d` and 29 before these rules.
