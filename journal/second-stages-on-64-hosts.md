@@ -1,6 +1,6 @@
 # Regrouping, slow spells and losses, on 64 hosts
 
-**The questions.** Do regrouping, copies at leisure and shares that follow slow spells make the job faster on separate hosts, where bytes cost CPU time? What does a lost host cost at ten moments?
+**The questions.** Do regrouping, copies at leisure and shares that follow slow spells make the job faster on separate hosts, where bytes cost CPU time? What does a lost host cost at ten moments? Do 16 Gb of HiFi reads fit hosts of 4 GB, and are those contigs right?
 
 ## The first trial
 
