@@ -40,3 +40,18 @@ One pair of 436 MB of text on eight nodes of one thread. The contigs are the sam
 Describing the inserts of 8,000 lanes took 2 s more, mostly in describing their library again after each.
 
 To trust `stat` on a local filesystem, and open a file for its stamp only elsewhere, would have spared those opens. The test of cached attributes imitates NFS on a local disk, and failed, so that was dropped.
+
+## On a quiet machine
+
+Three runs of `fe7941f1` on 32 cores. The earlier version was not run beside it.
+
+| Job | Seconds | Aim |
+|---|---|---|
+| Ingest of that pair in bzip2, on one thread | 23.6, 18.3, 29.2 | |
+| On eight nodes of one thread | 6.7, 5.7, 7.6, which is 3.2 to 3.8 times as fast | 6 times |
+| On one node of eight threads | 5.6, 5.4, 6.5 | |
+| Ingest of 2.6 GB on eight nodes of one thread: xz; zstd | 4.3 to 4.4; 1.7 to 1.9 | |
+| The whole job from 2 files; from 16,000 | 1.6; 10.7, 9.6, 9.6 | Twice |
+
+One node of eight threads, which has no supersteps, gains hardly more than eight nodes. So the decoders probably slow each other, in the cache that they share. That was not measured, and separate hosts would show it.
+Of the 8 s that 16,000 files add, 2 are in ingest. The rest has not been profiled since.

@@ -29,6 +29,9 @@ One pair of 436 MB of text from nginx on loopback, on eight nodes. The bytes inc
 
 A slice of zstd has one frame, searches its whole range for the start of that, and reads on in replies that grow fourfold. A slice of bzip2 had only four blocks here, and reads on to the end of its last in the same way. `pzstd` announces each frame's size, which could spare both.
 
+On a quiet machine, in three runs with 2.6 GB of text on eight nodes of two threads, gzip took 1.03 to 1.07 times as long by URL, with 1.02 times its bytes.
+Plain text took 1.7 to 1.9 times as long, which is 0.5 s for 0.27 from memory, with 1.01 times its bytes.
+
 ## Wrong guesses
 
 - My first test of a changing object got a mixture of both versions, with exit 0. The two files had one size and were written in one second, and nginx makes its entity tag of those. No client can see that.
