@@ -85,7 +85,7 @@ These are the project's own tests of those cases. None bounds the CPU time of a 
 | P72 | The example script under a real Slurm: another sample, a cut file, killed tasks, SIGTERM, a host that is down, and three failures in a row | Kept |
 | P74 | Mate pairs, Hi-C, mate pairs of another genome, and only 12 pairs. Each has a twin with the same reads, paired at random | Kept. The contigs equal the twin's, and only the first library makes joins. The others draw a warning |
 | P76, P77 | Eleven runs each of five peers. In ten, one is killed in `spell` or `publish` | Kept |
-| P17, P24, P25, P38, P52, P55, P61 to P64, P66, P69 to P71, P73 | One to six cases each, on one seed | No breach. P25 has [known issues](../README.md#known-issues) |
+| P17, P24, P25, P38, P52, P55, P61 to P64, P66, P69 to P71, P73 | One to six cases each, on one seed | No breach. P25 has [known issues](../docs/known-issues.md) |
 
 In one earlier run of P76, no node succeeded. The probe could read the last run's log, and so kill a node before it had joined. That is the likely cause, but the logs were not kept.
 

@@ -1,6 +1,6 @@
 # Where the documents contradicted each other
 
-An independent auditor, a model, listed 22 such places in `4d8eec97`. Where a promise and an exception disagreed, the promise stays, and the exception is a bug: mended, or among [the known issues](../README.md#known-issues).
+An independent auditor, a model, listed 22 such places in `4d8eec97`. Where a promise and an exception disagreed, the promise stays, and the exception is a bug: mended, or among [the known issues](../docs/known-issues.md).
 
 | | The subject | How it stands |
 |---|---|---|
