@@ -33,3 +33,8 @@ The short reads could still polish the contigs between 6x and 16x. That would gi
 
 Of 300 further seeds of the simulator, all passed with HiFi alone, and all but 9138 beside pairs. That one ends in about four runs of ten with "only programs block".
 One node reads its two small, plain files of mates whole, with threads of the operating system, which escape the simulation. `draw_threads` expects that only of compressed files. It is during ingest, before any choice is made, and has not been mended.
+
+## Copies of a read
+
+The first sample counted every read, though the assembly counts reads with the same bases once. So Nanopore reads that were given twenty times looked deep and accurate, took the short reads' place, and were then refused as noisy.
+The test of very deep reads in a pipe found that. The sample now counts the copies of a read once.

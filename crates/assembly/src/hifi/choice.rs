@@ -23,7 +23,7 @@ pub(crate) fn are_better_alone(short: &Context) -> Result<bool> {
 fn are_deep(short: &Context) -> Result<bool> {
     let long = short.reads_of(GivenAs::LongReads);
     let [_, bases] = long.totals();
-    let own = long.scan(<(Vec<u64>, Cutter, Vec<_>)>::default, |(keys, cutter, words), _, batch| {
+    let own = long.scan(<(Vec<_>, Cutter, Vec<_>)>::default, |(keys, cutter, words), _, batch| {
         batch
             .packed_reads()
             .for_each(|read| keys.extend(sampled_seeds(thresh_hifi::bases_of(read, words), bases, cutter)));

@@ -23,17 +23,24 @@ const LEAST_FOUND_PERCENT: usize = 80;
 /// A short read is looked for by so many consecutive words of 32 bases, so only one word in so many of a long read is tried.
 const STRIDE: usize = 8;
 
-/// The keys of a long read's seeds that are in the sample, if all long reads have so many bases.
-pub fn sampled_seeds(read: Bases, all_bases: u64, cutter: &mut Cutter) -> impl Iterator<Item = u64> + use<> {
-    let keys = seeds(&cutter.cut(read).tokens, ROUNDS[0].seed_len).into_iter().map(|it| it.key);
-    keys.filter(move |key| (key >> 1).is_multiple_of(all_bases.div_ceil(SAMPLED_BASES)))
+/// A seed's key, and a hash of the seeds of its read.
+pub type Occurrence = [u64; 2];
+
+/// Those of a long read's seeds that are in the sample, if all long reads have so many bases.
+pub fn sampled_seeds(read: Bases, all_bases: u64, cutter: &mut Cutter) -> impl Iterator<Item = Occurrence> + use<> {
+    let keys = Vec::from_iter(seeds(&cutter.cut(read).tokens, ROUNDS[0].seed_len).into_iter().map(|it| it.key));
+    let of_read = keys.iter().map(|&key| mix(key)).fold(0, u64::wrapping_add);
+    let is_sampled = move |key: &u64| (key >> 1).is_multiple_of(all_bases.div_ceil(SAMPLED_BASES));
+    keys.into_iter().filter(is_sampled).map(move |key| [key, of_read])
 }
 
-/// Whether the long reads are accurate and deep enough, given all occurrences of the sampled seeds.
-pub fn suffice(mut keys: Vec<u64>) -> bool {
+/// Whether the long reads are accurate and deep enough, given all occurrences of the sampled seeds. Copies of a read count once, as
+/// they do in the assembly.
+pub fn suffice(mut all: Vec<Occurrence>) -> bool {
     let mut spectrum = Spectrum::default();
-    keys.sort_unstable();
-    keys.chunk_by(|a, b| a == b).for_each(|same| spectrum.add(same.len().min(GREATEST_COUNT as usize) as u64, 1));
+    all.sort_unstable();
+    all.dedup();
+    all.chunk_by(|a, b| a[0] == b[0]).for_each(|same| spectrum.add(same.len().min(GREATEST_COUNT as usize) as u64, 1));
     peak(&spectrum) >= LEAST_DEPTH && shared_per_mille(&spectrum) >= LEAST_SHARED_PER_MILLE
 }
 
