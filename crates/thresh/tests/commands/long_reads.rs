@@ -307,6 +307,7 @@ fn merged_mates_are_no_long_reads_and_hide_none() {
         sandbox.write("reads/long.fq", String::from_iter(long.map(|read| format!(">long\n{read}\n"))));
         let named = assemble(&sandbox, "named", &format!("merged.fa {BOTH}"));
         let among = assemble(&sandbox, "among", &format!("merged.fa {PAIRS} reads/long.fq"));
+        assert!(named["long_reads"].is_object(), "{coverage}x");
         assert_eq!((&among["reads"], &among["long_reads"]), (&named["reads"], &named["long_reads"]));
         sandbox.run(&format!("reference -t 4 -o expected merged.fa {PAIRS} reads/long.fq"));
         ["among", "expected"].iter().for_each(|out| sandbox.assert_same(out, "named", out));

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use thresh_cluster::Phase;
 use thresh_report::Evaluation;
 
-use crate::harness::{ASSEMBLIES, Assembly, Job, SAMPLE, Setup, eventually};
+use crate::harness::{ASSEMBLIES, Assembly, FILE, Job, SAMPLE, STREAM, Setup, eventually};
 use crate::rig::{Event, Spot};
 
 macro_rules! in_every_step {
@@ -24,9 +24,14 @@ fn setup(nodes: usize) -> Setup {
 #[track_caller]
 fn assert_survives(job: &mut Job, lost: &[usize]) {
     job.ends_well();
-    let read = |name: &str| fs::read(job.out(0).join(name)).unwrap();
-    SAMPLE.check(Assembly::Evaluation, read);
-    let faults = serde_json::from_slice::<Evaluation>(&read("run.json")).unwrap().job.faults;
+    SAMPLE.check(Assembly::Evaluation, |name| fs::read(job.out(0).join(name)).unwrap());
+    assert_reports(job, lost);
+}
+
+#[track_caller]
+fn assert_reports(job: &Job, lost: &[usize]) {
+    let run = fs::read(job.out(0).join("run.json")).unwrap();
+    let faults = serde_json::from_slice::<Evaluation>(&run).unwrap().job.faults;
     assert!(lost.iter().all(|&node| faults.iter().any(|it| it.node == Some(node))), "{lost:?} are not in {faults:?}");
 }
 
@@ -75,6 +80,50 @@ fn another_node_reads_the_assembly_if_its_reader_is_lost() {
     job.destroy(reader);
     job.release_all();
     assert_survives(&mut job, &[reader]);
+}
+
+/// 3 MB, which are worth five slices. The sequences are longer than those, and have errors and gaps all along.
+fn sliceable_assembly(genome: &[u8]) -> Vec<u8> {
+    let (mut text, mut rng) = (Vec::new(), fastrand::Rng::with_seed(1));
+    for name in ["a", "b", "c"] {
+        let mut letters = Vec::new();
+        while letters.len() < 1_000_000 {
+            letters.extend(&genome[rng.usize(..genome.len() - 5000)..][..5000]);
+            letters.extend(vec![b'N'; rng.usize(..2) * 500]);
+        }
+        text.extend(format!(">{name}\n").bytes());
+        letters.chunks(70).for_each(|line| text.extend([line, b"\n"].concat()));
+    }
+    text
+}
+
+#[test]
+fn a_reader_and_then_the_leader_are_lost_while_an_assembly_is_read_in_slices() {
+    let mut job = setup(5).prepare();
+    let records = |name| thresh_reference::records(&job.path(name)).unwrap();
+    fs::write(job.path(ASSEMBLIES[0]), sliceable_assembly(&records(ASSEMBLIES[0])[0].1)).unwrap();
+    let reads = Vec::from_iter([FILE, STREAM].into_iter().flat_map(records).map(|(_, letters)| letters));
+    let twin = thresh_reference::evaluate(&reads, &ASSEMBLIES.map(records), &thresh_rules::Options::DEFAULT);
+    job.start_all();
+    job.await_first_team();
+    job.excuse_holds();
+
+    // A slice has over 256 batches, and all other inputs together have fewer than 200. So each node that gets here is a
+    // reader of that file, in the middle of a slice.
+    let amid_slice = Spot::new(Phase::INGEST, 200);
+    let epoch = job.run_until(job.all(), amid_slice);
+    let reader = job.followers()[2];
+    job.destroy(reader);
+    job.run_until(job.running(), amid_slice.after_epoch(epoch));
+    let leader = job.await_whole_raft_group().leader;
+    job.destroy(leader);
+    job.release_all();
+
+    job.ends_well();
+    for (name, text) in twin.texts() {
+        assert!(fs::read(job.out(0).join(name)).unwrap() == text, "{name} differs from the twin's");
+    }
+    assert_reports(&job, &[reader, leader]);
 }
 
 #[test]

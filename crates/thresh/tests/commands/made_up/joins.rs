@@ -338,8 +338,11 @@ fn accurate_reads_join_many_short_contigs_though_each_read_misses_some() {
         sandbox.simulate(&format!(
             "--profile wheat --genome-size 300k --seed 4 --long-reads hifi --long-coverage {coverage}"
         ));
-        sandbox.run("assemble --nodes 1 -t 3 -o out --single reads/L1_R1.fq reads/L1_R2.fq --long-reads reads/long.fq");
+        // Without `--min-count`, deep HiFi reads would be assembled alone.
+        let reads = "--single reads/L1_R1.fq reads/L1_R2.fq --long-reads reads/long.fq";
+        sandbox.run(&format!("assemble --nodes 1 -t 3 -o out --min-count 2 {reads}"));
         let run = sandbox.json("out/run.json");
+        assert!(run["long_reads"]["joins"].as_u64() > Some(0), "{coverage}x: {}", run["long_reads"]);
         let [contigs, n50] = ["contigs", "n50"].map(|it| run[it].as_u64().unwrap());
         assert!(contigs <= 30 && n50 >= 50_000, "{coverage}x: {contigs} contigs with an N50 of {n50}");
     }

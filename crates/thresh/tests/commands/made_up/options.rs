@@ -18,7 +18,8 @@ fn the_least_length_waits_until_long_reads_have_joined_the_contigs() {
         let mut expected = sample.sequences("out/contigs.fa");
         expected.retain(|it| it.len() >= 8000);
         let options = format!("{options} --min-contig-len 8000");
-        sample.assemble_like_reference(&options);
+        let run = sample.assemble_like_reference(&options);
+        assert!(run["long_reads"].is_object(), "{options}");
         assert!(!expected.is_empty() && sample.sequences("out/contigs.fa") == expected, "{options}");
     }
 

@@ -44,9 +44,11 @@ impl Unreliable {
 impl Network for Unreliable {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
-            let peer = RIG.peers.iter().position(|peer| peer.rsplit(':').next() == address.rsplit(':').next());
             // The tasks of `srun` draw their ports, and their links are left alone.
-            let Some(peer) = peer else { return self.sound.dial(address).await };
+            if RIG.peers.is_empty() {
+                return self.sound.dial(address).await;
+            }
+            let peer = RIG.peers.iter().position(|peer| peer.rsplit(':').next() == address.rsplit(':').next()).unwrap();
             let (out, back) = (Route { from: RIG.node, to: peer }, Route { from: peer, to: RIG.node });
             out.await_open().await;
             back.await_open().await;
