@@ -194,6 +194,22 @@ enum Command {
     LaunchedNode(launch::ChildArgs),
 }
 
+/// The options that take several files, separated by commas.
+const LIST_OPTIONS: [&str; 6] = ["-1", "-2", "--interleaved", "--long-reads", "--mate-pairs", "--hic"];
+
+/// Puts names in place of the URLs in a command line, or ends the process. This precedes parsing, whose messages quote arguments.
+fn without_secrets(args: &[OsString]) -> Vec<OsString> {
+    let hide = |(at, arg): (usize, &OsString)| {
+        let Some(text) = arg.to_str() else { return arg.clone() };
+        let is_list =
+            LIST_OPTIONS.iter().any(|it| text.starts_with(it) || args[..at].last().is_some_and(|last| last == it));
+        thresh_reads::url::without_secrets(text, is_list)
+            .unwrap_or_else(|words| Cli::command().error(clap::error::ErrorKind::InvalidValue, words).exit())
+            .into()
+    };
+    args.iter().enumerate().map(hide).collect()
+}
+
 /// Parses a command line, or ends the process. The parser's coloured messages quote arguments as they are.
 fn parse(args: Vec<OsString>) -> Cli {
     pause_limit_in(&args).into_iter().for_each(look::Look::limit_inputs);
@@ -236,8 +252,7 @@ fn ignoring_empty_variables(command: clap::Command) -> clap::Command {
 pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     machine::spare_addresses();
     thresh_cluster::declare_version(thresh_version::VERSION);
-    let hide_secrets = |arg: OsString| arg.to_str().map(thresh_reads::url::without_secrets).map_or(arg, OsString::from);
-    let cli = parse(args.into_iter().map(hide_secrets).collect());
+    let cli = parse(without_secrets(&Vec::from_iter(args)));
     log::start(cli.log);
     exit::on_any_panic();
     let result = run(cli.command, cli.log, hook);

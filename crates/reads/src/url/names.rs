@@ -35,6 +35,9 @@ pub fn name_of_url(given: &str) -> String {
     };
     let rest = &rest[..rest.find(['?', '#']).unwrap_or(rest.len())];
     let place = &rest[rest[..rest.find('/').unwrap_or(rest.len())].rfind('@').map_or(0, |at| at + 1)..];
+    // What is no port may be a password with `/`, `?` or `#` in it.
+    let port = place.split('/').next().and_then(|it| it.rsplit(']').next()?.split_once(':')).map_or("", |it| it.1);
+    let place = if port.bytes().all(|it| it.is_ascii_digit()) { place } else { "[invalid]" };
     let numbered = (2..).map(|number| format!("{scheme}://{number}@{place}"));
     let (mut names, mut urls) = ([format!("{scheme}://{place}")].into_iter().chain(numbered), URLS.lock());
     names
@@ -42,22 +45,31 @@ pub fn name_of_url(given: &str) -> String {
         .expect("numbers do not end")
 }
 
-/// Puts names in place of the URLs in an argument, which may begin with an option, and may be a list with commas.
-pub fn without_secrets(argument: &str) -> String {
+/// Puts names in place of the URLs in an argument, which may begin with an option. A URL ends only at a comma that another URL follows.
+///
+/// Where secrets stand beside a comma that may be read either way, the argument is refused: one reading would show them, and the other lose a file.
+pub fn without_secrets(argument: &str, is_list: bool) -> Result<String, &'static str> {
     let Some(start) = SCHEMES.iter().filter_map(|scheme| argument.find(scheme)).min() else {
-        return argument.to_owned();
+        return Ok(argument.to_owned());
     };
     let (before, rest) = argument.split_at(start);
-    // A query may have commas too.
-    let is_end = |&at: &usize| {
-        let after = &rest[at + 1..];
-        !rest[..at].contains('?') && after.split(',').next().is_none_or(|it| !it.contains('?'))
-            || is_url(after)
-            || !after[..SCHEMES.iter().filter_map(|it| after.find(it)).min().unwrap_or(after.len())]
-                .contains(['=', '&', '?'])
-    };
-    let (url, after) = rest.split_at(rest.match_indices(',').map(|(at, _)| at).find(is_end).unwrap_or(rest.len()));
-    [before, &name_of_url(url), &without_secrets(after)].concat()
+    let mut urls: Vec<String> = Vec::new();
+    for piece in rest.split(',') {
+        match urls.last_mut().filter(|_| !is_url(piece)) {
+            Some(url) => url.extend([",", piece]),
+            None => urls.push(piece.to_owned()),
+        }
+    }
+    let names = Vec::from_iter(urls.iter().map(|url| name_of_url(url)));
+    let may_hold_a_file = urls.iter().zip(&names).any(|(url, name)| url != name && url.contains(','));
+    let may_go_on_a_query = names[1..].iter().any(|name| name.contains('&'));
+    if urls != names && if is_list { may_hold_a_file || may_go_on_a_query } else { urls.len() > 1 } {
+        return Err(
+            "a comma may or may not end a URL that has a query or a password; give each such URL as an argument \
+                    of its own or in --list, put files before URLs, or write a comma within a URL as %2C",
+        );
+    }
+    Ok([before, &names.join(",")].concat())
 }
 
 /// The variables by which a child process learns what the names stand for.
@@ -82,25 +94,49 @@ mod tests {
 
     #[test]
     fn no_secret_stays_in_an_argument_and_each_name_leads_back_to_its_url() {
-        let cases = [
+        for (given, name) in [
             ("reads.fq", "reads.fq"),
             ("s3://bucket/a?b.fq", "s3://bucket/a?b.fq"),
             ("https://me:p@ss@n1/a_1.fq?sig=x#y", "https://n1/a_1.fq"),
-            (
-                "--interleaved=http://n2/a@b?x=1,2&sig=3,b.fq,http://n2/c?sig=4",
-                "--interleaved=http://n2/a@b,b.fq,http://n2/c",
-            ),
+            ("http://n4/a,b.fq?sig=5", "http://n4/a,b.fq"),
+            ("http://me:pa,ss@n5/a.fq", "http://n5/a.fq"),
+            ("http://n5/a,b,c/d.fq?sig=6", "http://n5/a,b,c/d.fq"),
+            ("http://n5/e.fq?sig=7,8", "http://n5/e.fq"),
+            ("http://me:pa,ss@[::1]:80/a@b?x=1,2&sig=3", "http://[::1]:80/a@b"),
+            ("http://me:pa/ss@n6/a.fq", "http://[invalid]"),
+            ("https://me:pa?ss@n6/a.fq", "https://[invalid]"),
+        ] {
+            assert_eq!(without_secrets(given, false).as_deref(), Ok(name));
+            assert_eq!(url_of(name), given);
+        }
+        assert_eq!(["http://2@n3:80/get", "s3://bucket/a"].map(server_of), ["n3:80", "bucket"]);
+    }
+
+    #[test]
+    fn a_list_keeps_all_of_its_files_and_none_of_its_secrets() {
+        for (given, named) in [
+            ("--interleaved=http://n2/a@b,b.fq,http://n2/c?sig=4", "--interleaved=http://n2/a@b,b.fq,http://n2/c"),
             (
                 "-1a.fq,http://n3/get?id=1,http://n3/get?id=2,http://n3/get?id=1",
                 "-1a.fq,http://n3/get,http://2@n3/get,http://n3/get",
             ),
-            ("http://n4/a,b.fq?sig=5", "http://n4/a,b.fq"),
-        ];
-        assert_eq!(cases.map(|(given, _)| without_secrets(given)), cases.map(|(_, named)| named));
-        assert_eq!(
-            ["http://n2/a@b", "http://2@n3/get"].map(url_of),
-            ["http://n2/a@b?x=1,2&sig=3", "http://n3/get?id=2"]
-        );
-        assert_eq!(["http://2@n3:80/get", "s3://bucket/a"].map(server_of), ["n3:80", "bucket"]);
+        ] {
+            assert_eq!(without_secrets(given, true).as_deref(), Ok(named));
+        }
+        assert_eq!(["http://n2/c", "http://2@n3/get"].map(url_of), ["http://n2/c?sig=4", "http://n3/get?id=2"]);
+    }
+
+    #[test]
+    fn a_doubtful_comma_beside_a_secret_is_refused() {
+        for (given, is_list) in [
+            ("http://n7/a?x=1,2&sig=3,b.fq,http://n7/c?sig=4", true),
+            ("http://n7/a?sig=1,b.fq", true),
+            ("http://me:pa,ss@n7/a", true),
+            ("http://n7/a,b,c/d?sig=1", true),
+            ("http://n7/a?from=n8,http://n9&sig=1", true),
+            ("http://n7/a?sig=1,http://n7/b?sig=2", false),
+        ] {
+            assert!(without_secrets(given, is_list).is_err(), "{given}");
+        }
     }
 }
