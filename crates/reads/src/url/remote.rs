@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
-use std::thread::JoinHandle;
+use std::thread::{JoinHandle, ThreadId};
 
 use parking_lot::Mutex;
 use ureq::BodyReader;
@@ -26,6 +26,8 @@ const GROWTH: u64 = 4;
 const MOST_REPLY_BYTES: u64 = 256 << 20;
 /// A thread may have one cursor for its slice, one for its next, and some that it has left behind.
 const MOST_CURSORS: usize = 512;
+/// Each reply that is half read holds a connection, and servers limit those. So a thread keeps only its latest.
+const REPLIES_PER_THREAD: usize = 2;
 
 /// One version of one object.
 #[derive(Debug, PartialEq)]
@@ -55,7 +57,8 @@ struct Cursor {
 enum Body {
     Unasked,
     Awaited(JoinHandle<io::Result<BodyReader<'static>>>),
-    Coming(BodyReader<'static>),
+    /// With the thread that read from it last.
+    Coming(BodyReader<'static>, ThreadId),
 }
 
 /// An open object at a URL.
@@ -100,7 +103,7 @@ impl AtUrl {
             let mut body = match std::mem::replace(&mut cursor.body, Body::Unasked) {
                 Body::Unasked => self.target.get(cursor.range.clone())?,
                 Body::Awaited(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
-                Body::Coming(body) => body,
+                Body::Coming(body, _) => body,
             };
             body.read_exact(span).map_err(|error| may_pass(format!("a reply was cut short ({})", error.kind())))?;
             Ok(body)
@@ -108,7 +111,7 @@ impl AtUrl {
         cursor.range.start += span.len() as u64;
         let Cursor { range: Range { start, end }, next_bytes, .. } = cursor;
         if start < end {
-            self.leave(Cursor { body: Body::Coming(body), ..cursor });
+            self.leave(Cursor { body: Body::Coming(body, std::thread::current().id()), ..cursor });
         } else {
             // This lets the connection be used again.
             drop(body.read(&mut [0]));
@@ -132,6 +135,11 @@ impl AtUrl {
     fn leave(&self, cursor: Cursor) {
         let mut cursors = self.cursors.lock();
         cursors.extend(Some(cursor).filter(|it| !it.range.is_empty()));
+        let thread = std::thread::current().id();
+        let is_own = |&place: &usize| matches!(cursors[place].body, Body::Coming(_, reader) if reader == thread);
+        if let Some(stale) = (0..cursors.len()).rev().filter(is_own).nth(REPLIES_PER_THREAD) {
+            cursors.remove(stale);
+        }
         if cursors.len() > MOST_CURSORS {
             cursors.pop_front();
         }

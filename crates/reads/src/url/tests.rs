@@ -178,3 +178,19 @@ fn only_the_server_sees_a_query_and_only_an_object_without_one_can_be_gone() {
         Lane::Single(name_of_url("http://127.0.0.1:1/a b?secret")).open(1, std::time::Duration::ZERO).err().unwrap();
     assert!(!format!("{error} {error:?}").contains("secret"));
 }
+
+#[test]
+fn a_thread_keeps_only_its_latest_replies_open() {
+    let (url, served) = serve(vec![b'A'; 4 << 20], "reads");
+    let object = Object::open(url.as_ref()).unwrap();
+    let requests_for = |offset: u64| {
+        let before = served.lock().requests.len();
+        object.read_exact_at(&mut vec![0; 64 << 10], offset).unwrap();
+        served.lock().requests.len() - before
+    };
+    for start in [1 << 20, 2 << 20, 3 << 20] {
+        object.announce(start..start + (1 << 20));
+        assert_eq!(requests_for(start), 1);
+    }
+    assert_eq!([3 << 20, 2 << 20, 1 << 20].map(|start| requests_for(start + (64 << 10))), [0, 0, 1]);
+}
