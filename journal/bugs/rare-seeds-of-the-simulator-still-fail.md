@@ -25,6 +25,17 @@
 | 61101062 | A batch stayed on one of two sound nodes | [The other listed a copy that nobody synced](unsynced-copy-counts-without-a-team.md) | It syncs |
 | 61100263, 61100428, 61101717, 61102477, 61104453, 61105538 | A batch seemed short of copies | A cleaner had deleted all copies while the nodes were down, and a client was sending it again. The judge looked between the first sync and the last | The judge was wrong. It gives 3 s to a batch that was on no disk |
 | 51001357, 51003419, 51015309 | A client got no answer from a job that rightly asked for `--gone` | Most hosts were replaced before they had begun their program. The simulated user counted only those that had, and gave no word | The simulator was wrong. Its user also counts half of all nodes |
+| 58, with a second genome | A sound host was left out for a slow network | [Its own idle link was taken for the usual one](#seed-58) | A member is compared with the others only |
+
+### Seed 58
+
+Three hosts exchange the sample's windows within a send budget of 4 KiB. Each link then carries 100 small frames a second, or 93 KB, and is busy for most or all of the time.
+Node 2 has sent its part after 12 s, and the other two go on for 5 s more. Each of those two now has one idle link coming in, so the median of the second-busiest links fell from 0.9 to 0.01.
+Node 1 was charged with three of the four busy links, though the fourth, from node 0 to node 2, was as slow as any. Its speed did not excuse it: 185 KB a second, against 690 during ingest.
+
+That median now leaves out the member that is judged. Nothing changes for a member whose links are busier than the median, as a sick host's mostly are.
+A host that is the only one left to send, or that relays as in seed 76, has no such link beside it. By reading, it can still be taken for slow.
+Two scenarios with a sick host had 100 fresh seeds each, from 81000000. Only 81000057 failed, both with the change and without it.
 
 ## Open
 
@@ -38,7 +49,9 @@
 | 61104659 | The job waits for a client | Four of five disks are lost, and with them every record of a closing. The fifth node had left before it. By the log, the job is right to wait, and the simulated user sends nothing again since no batch is lost |
 | 73002096 | A serving job has written its results, and a node fails with "stopped by a client" | Its two nodes are cut apart before they have confirmed the results, and the job pauses. A stop then arrives, as in 13025370. No fix was tried |
 | 76, with regrouped reads | A sound host is left out | It relays all windows of the sample between two others, within a send budget of 4 KiB. By the log, those 100 KB a second are taken for a slow network. It passes since the windows are [packed](../cheap-losses.md), and is among the regular seeds again. The cause stays open |
-| 58, with a second genome | A sound host is left out | Its network is taken for slow, in a job that is several times as large as most. It was not traced, and may have the cause of 76 |
+| 9138, with HiFi reads beside pairs | About one run in three ends with "only programs block" | The simulator is wrong. A small plain pair of files is read whole, and `deliver_all_but_last` in `reads/src/workers.rs` starts real threads for that. By a backtrace, one of them waits in `BatchWriter::replicate`. `draw_threads` expects such threads only of compressed files. It is unchanged |
+| 81000057 of `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds` | A client's batches are not acknowledged in time | It was not traced |
+| None at present | With reshuffled draws, `a_host_that_falls_sick_during_the_assembly_is_left_out_once` once left out a lossy leader only after 27 s, where 20 are allowed | It was not traced |
 | 73034916 | A sound host is left out | The leader's own link is lossy, and it takes another node for the one that keeps falling silent, as in 61034575. No fix was tried |
 | 73010306 | The job waits for a client, and does not say that batches are lost | One disk is rolled back and another wiped, and the third node had been killed before the closing. So [no disk knows of it](full-disk-and-old-disk-lose-acknowledged-reads.md). It fails at `7bb1acde`, and passes now by timing |
 | 75010142 | A node does not exit after the success | Six faults meet as the job publishes. The restarted leader then waits for a node that has not joined. It was not traced further |

@@ -147,8 +147,7 @@ fn faults_while_pairs_join_the_unitigs_keep_every_promise() {
 #[test]
 fn faults_in_the_steps_that_few_samples_need_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..80);
-    // Seed 58 is among the rare seeds that are expected to fail.
-    let tally = campaign::run_all(seeds.clone().filter(|&seed| seed != 58).collect(), &Run::RareSteps);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::RareSteps);
     for what in rare_steps::OUTCOMES.iter().chain(&["faults in phase extend", "faults in phase clean"]) {
         assert!(seeds.clone().count() < 80 || tally.get(*what).is_some_and(|&times| times > 2), "few {what}");
     }
@@ -416,7 +415,6 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(61_102_144, &Run::Copies, "promise 5: node 5 fails");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
-    expect_failure(58, &Run::RareSteps, "a host that was given no fault is left out");
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
     expect_failure(75_029_760, &Run::Paired, "no progress");
     expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");

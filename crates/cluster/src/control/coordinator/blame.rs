@@ -67,8 +67,10 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     let (usual_speed, usual_on_disk) = (usual(Effort::capacity), median(hosts.values().map(|host| host.on_disk)));
     let usual_traffic = usual(|it| it.speed).max(1.0);
     let usual_disk_speed = usual_speed.max(usual(|it| it.speed / (it.on_disk + UNSEEN_DISK_WORK)));
-    // What all links into a usual host come to, if the busiest is like the rest.
-    let usual_links = usual(|it| it.other_links.busy) * (1.0 + 1.0 / (hosts.len().max(3) - 2) as f32);
+    // What all links into a usual other host come to, if the busiest is like the rest. A member's own are no measure for it:
+    // they are idle once its partners have sent all that they have, while those that it still sends to are as busy as before.
+    let other_links = median_of_others(efforts.values().flatten().map(|it| it.other_links.busy));
+    let usual_links = |own: &Effort| other_links(own.other_links.busy) * (1.0 + 1.0 / (hosts.len().max(3) - 2) as f32);
     let (usual_frames, usual_latency) = (usual(|it| it.frames), usual(|it| it.disk_latency));
     let usual_slowest = usual(|it| it.slowest_link.map_or(0.0, |(_, link)| link.busy));
     let time_of_frame = usual(|it| it.links().map(|link| link.busy).sum::<f32>() / it.frames.max(1.0));
@@ -105,7 +107,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
             (Cause::Program, beyond(effort.running, usual_running), own_work.max(excuse_at(usual_speed))),
         ];
         // The head of a row takes part in every reduction with many links, each of which is as quick as any.
-        let usual_links = usual_links + time_of_frame * (host.frames - usual_frames).max(0.0);
+        let usual_links = usual_links(&effort) + time_of_frame * (host.frames - usual_frames).max(0.0);
         let busy = network.links.iter().map(|&(_, busy)| busy).sum::<f32>().max(f32::MIN_POSITIVE);
         // In a large team, one link that crawls is lost in the sum over many quick ones, though every step waits for it.
         let slow = beyond(busy, usual_links).max(beyond(network.slowest, usual_slowest));
@@ -154,4 +156,12 @@ pub(super) fn median(values: impl Iterator<Item = f32>) -> f32 {
     let mut values = Vec::from_iter(values);
     values.sort_unstable_by(f32::total_cmp);
     values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+}
+
+/// Gives the median of the `values` without a certain one of them. Of an even number, it is the higher of the middle two.
+fn median_of_others(values: impl Iterator<Item = f32>) -> impl Fn(f32) -> f32 {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable_by(f32::total_cmp);
+    let middle = values.len().saturating_sub(1) / 2;
+    move |own| values.get(middle + usize::from(own <= values[middle])).copied().unwrap_or(own)
 }
