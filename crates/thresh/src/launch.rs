@@ -265,7 +265,13 @@ impl Children {
             .args(self.owns_state.then_some("--owns-state"))
             .args(self.processes.get(node).map(|_| "--restarted"));
         let started = command.stdin(OwnedFd::from(listener)).stdout(self.outcome_pipe.try_clone()?).spawn();
-        started.with_context(|| format!("cannot start node {node}; use fewer --nodes, or raise the limit on processes"))
+        let remedy = match started.as_ref().map_err(std::io::Error::kind) {
+            Err(std::io::ErrorKind::ArgumentListTooLong) => {
+                "its environment cannot hold so many signed URLs; use s3:// URLs, or raise `ulimit -s`"
+            }
+            _ => "use fewer --nodes, or raise the limit on processes",
+        };
+        started.with_context(|| format!("cannot start node {node}; {remedy}"))
     }
 
     async fn supervise(&mut self, client: &Client, outcome: oneshot::Receiver<Outcome>) -> Result<Outcome> {
