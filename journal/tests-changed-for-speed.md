@@ -62,3 +62,5 @@ An independent checker, a model, read every changed test, and accepted all but s
 | The test of lending had lost its drawn threads | They are drawn again |
 
 One case of the test of secrets in URLs has since changed on purpose, and was not checked: a doubtful comma beside a secret is now refused.
+
+`a_cut_ends_the_team_without_a_time_out…` failed once, with both members succeeding. By reading, its cut had come while no frame was on its way, so none was gone. It now stalls the connection before the cut. An independent checker accepted that by reading, and noted that it relies on a sleep.

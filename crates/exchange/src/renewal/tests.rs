@@ -177,7 +177,13 @@ fn a_cut_ends_the_team_without_a_time_out_if_the_peer_refuses_or_frames_are_gone
         let began = Instant::now();
         let (results, _) = run(Grid::new(2, Routing::Direct), pool, 1, |network, _| {
             network.refuses.store(refuses, Relaxed);
-            network.set(Health::Cut, false);
+            // A cut between two frames would lose none. So the connection first takes some that it never delivers.
+            network.set(Health::Stalled, false);
+            let health = network.connections.lock()[0].1.clone();
+            std::thread::spawn(move || {
+                std::thread::sleep(LINK_TIMEOUT / 20);
+                health.send(Health::Cut)
+            });
         });
         let is_explained = |it: &Result<()>| it.as_ref().is_err_and(|it| it.to_string().contains("no new connection"));
         assert!(results.iter().any(is_explained) && began.elapsed() < LINK_TIMEOUT, "{results:?}");
