@@ -79,7 +79,7 @@ that uses most.
 | `wheat`, 12 Mb at 80x, `--unitigs -k 31` | 230 | 198 | | 0.62 / 0.68 |
 
 Given the planned memory, a node spilled up to a fifth as much as its saved batches. Nothing larger than 1 Gbase was compared, and
-a change to what the stages send needs the rates in `thresh/src/demand.rs` measured again. That was done after
+a change to what the stages send needs the rates in `thresh/src/sizing/demand.rs` measured again. That was done after
 [the later layouts shrank](steps-of-the-pairs.md). On four nodes and fresh seeds, `wheat` at 20x, 40x and 80x and `plant` at 40x and 80x then sent within
 3% of the plan.
 

@@ -1,69 +1,50 @@
 //! The `thresh` command.
 //!
-//! | Modules | What they are for |
+//! Each module imports only from those below it.
+//!
+//! | Module | What it is for |
 //! |---|---|
-//! | `launch`, `peers`, `slurm` | The three ways to start a job. Each ends by making a process a `node` |
-//! | `client`, `plan`, `example` | The commands that talk to a job, size it, or write out a script for it |
-//! | `args`, `lanes`, `inputs`, `unreadable`, `setup` | From the command line to a node's configuration |
-//! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
-//! | `listing` | The file by which clients find a job |
+//! | `commands` | Sizing a job, writing out a script for it, printing a table, and the reference |
+//! | `launch` | The three ways to start a job. Each ends by making a process a node |
 //! | `record` | Which job a command means, whether it may resume that, and what may be deleted |
-//! | `end` | Whether the success of a job is also that of a command |
-//! | `machine`, `allocation`, `slurm_step` | What this machine has, and what Slurm has given to this process |
-//! | `input_size`, `demand`, `resources` | The size and needs of the input, and the share of each node |
-//! | `memory`, `allocator` | Keeping a process within its memory |
-//! | `log`, `exit`, `termination`, `look` | Messages on standard error, exit codes, SIGTERM, and hangs at the start |
+//! | `setup` | From the command line to a node's configuration |
+//! | `client` | The commands that talk to a job |
+//! | `output` | What OUT holds, and whether the success of a job is also that of a command |
+//! | `inputs` | The reads that a node declares |
+//! | `state` | The state folder: its records, its locks, and the file by which clients find a job |
+//! | `sizing` | The size and needs of the input, and the share of each node |
+//! | `args` | The options, and how files are grouped into lanes |
+//! | `process` | Memory, messages on standard error, exit codes, SIGTERM, and hangs at the start |
+//! | `host` | What this machine has, and what Slurm has given to this process |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod allocation;
-mod allocator;
 mod args;
 mod client;
-mod demand;
-mod end;
-mod example;
-mod exit;
-mod input_size;
+mod commands;
+mod host;
 mod inputs;
-mod lanes;
 mod launch;
-mod listing;
-mod lock;
-mod log;
-mod look;
-mod machine;
-mod many_files;
-mod memory;
-mod node;
-#[cfg(test)]
-mod options_page;
 mod output;
-mod patience;
-mod peers;
-mod pipe_memory;
-mod plan;
+mod process;
 mod record;
-mod resources;
 mod setup;
-mod sick_disk;
-mod slurm;
-mod slurm_step;
+mod sizing;
 mod state;
-mod stray_assembly;
-mod termination;
-mod unreadable;
 
 use std::ffi::OsString;
 use std::io::Write;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing::Level;
 
-pub use crate::allocator::Allocator;
-pub use crate::memory::postpone_huge_pages;
-pub use crate::node::PlatformHook;
+use crate::commands::{example, plan};
+use crate::host::machine;
+pub use crate::launch::node::PlatformHook;
+pub use crate::process::allocator::Allocator;
+pub use crate::process::memory::postpone_huge_pages;
+use crate::process::{exit, log, look, memory};
 
 const FIRST_STEPS: &str = "\
 A first run:
@@ -191,7 +172,7 @@ enum Command {
     Stamp { input: std::path::PathBuf },
     /// One of the nodes that `assemble` starts
     #[command(hide = true)]
-    LaunchedNode(launch::ChildArgs),
+    LaunchedNode(launch::local::ChildArgs),
 }
 
 /// The options that take several files, separated by commas.
@@ -279,20 +260,20 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         memory::resume_huge_pages();
     }
     match command {
-        Command::Assemble(job) | Command::Node(job) => run_job(job.of_assembly()?, log, hook),
-        Command::Scaffold(args) => run_job(args.into_job()?, log, hook),
-        Command::Evaluate(args) => run_job(args.into_job()?, log, hook),
-        Command::Count(args) => run_job(args.into_job()?, log, hook),
-        Command::Matrix(args) => run_job(args.into_job()?, log, hook),
+        Command::Assemble(job) | Command::Node(job) => launch::run(job.of_assembly()?, log, hook),
+        Command::Scaffold(args) => launch::run(args.into_job()?, log, hook),
+        Command::Evaluate(args) => launch::run(args.into_job()?, log, hook),
+        Command::Count(args) => launch::run(args.into_job()?, log, hook),
+        Command::Matrix(args) => launch::run(args.into_job()?, log, hook),
         Command::Stamp { input } => inputs::print_stamp(&input),
-        Command::Dump(args) => dump(&args),
-        Command::LaunchedNode(args) => launch::run_child(&args, hook),
+        Command::Dump(args) => commands::dump::run(&args),
+        Command::LaunchedNode(args) => launch::local::run_child(&args, hook),
         Command::Check(args) => {
             output::check_result(&args.into_job().inspect(|job| job.assembly.use_cram_reference())?)
         }
         Command::Plan(args) => plan::run(&args),
         Command::Example(args) => example::run(&args),
-        Command::Reference(args) => reference(&args),
+        Command::Reference(args) => commands::reference::run(&args),
         Command::Simulate(args) => thresh_simulate::run(args),
         Command::Score(args) => thresh_simulate::run_score(&args),
         Command::Submit(args) => client::submit::run(&args),
@@ -305,64 +286,4 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         }
         Command::Stop(contact) => contact.with_client(async |client| Ok(client.stop().await?)),
     }
-}
-
-fn run_job(job: args::Job, log: Level, hook: PlatformHook) -> Result<()> {
-    // A thread that hangs may outlive this call.
-    let job = &*Box::leak(Box::new(job));
-    job.assembly.use_cram_reference();
-    anyhow::ensure!(!thresh_reads::url::is_url(&job.assembly.out), "results cannot go to a URL; give -o a folder");
-    unreadable::await_files(job)?;
-    inputs::check_assemblies(job)?;
-    match slurm_step::Step::current() {
-        _ if job.cluster.peers.is_some() => peers::run(job, hook),
-        Some(step) if job.cluster.nodes.is_none() => slurm::run(job, &step, hook),
-        _ => launch::run(job, log),
-    }
-}
-
-fn dump(args: &args::Dump) -> Result<()> {
-    let (saved, mut out) = (thresh_panel::Saved::at(&args.out)?, std::io::stdout().lock());
-    rayon::ThreadPoolBuilder::new().num_threads(machine::cores()).build_global().context(exit::NO_MORE_THREADS)?;
-    let result: Result<()> = match &args.seqs {
-        Some(sequences) => thresh_panel::dump_sequences(&saved, &lanes::absolute(sequences)?, &mut out),
-        None => thresh_panel::dump(&saved, &mut out).map_err(Into::into),
-    };
-    // A reader such as `head` has had enough.
-    let is_unwanted = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
-    result.or_else(|error| if error.downcast_ref().is_some_and(is_unwanted) { Ok(()) } else { Err(error) })
-}
-
-fn reference(args: &args::Reference) -> Result<()> {
-    args.assembly.use_cram_reference();
-    let (options, lanes) = (args.assembly.options()?, args.assembly.lanes(|_| false)?);
-    inputs::ensure_any(&lanes)?;
-    lanes::log(&lanes, args.assembly.pairs_nothing(), |lane, files| args.assembly.given_as(lane, files));
-    inputs::warn_of_overlooked_mates(&args.assembly, lanes.clone());
-    let forfeited = output::check_for_reference(&args.assembly)?;
-    let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, |it| it.get().into()));
-    pool.build_global().context(exit::NO_MORE_THREADS)?;
-    let batches = thresh_reference::Reads::read_lanes(&lanes)?;
-    if !args.allow_overlaps {
-        thresh_cluster::refuse_copies(&lanes, &batches).map_err(anyhow::Error::msg)?;
-    }
-    let mut reads =
-        thresh_reference::Reads::from_lanes(batches, &options, |lane| args.assembly.given_as(lane, &lanes[lane]))
-            .checked(&options)?;
-    let args::Evidence { hic, relative, contacts } = &args.assembly.evidence;
-    reads.evidence.writes_contacts = *contacts;
-    reads.evidence.relative = relative.as_deref().map(thresh_reference::records).transpose()?;
-    let assembly = thresh_reference::assemble(&reads, &options);
-    let hic = Vec::from_iter(hic.iter().map(|[first, second]| format!("{},{}", first.display(), second.display())));
-    let relative = relative.iter().map(|path| path.display().to_string()).collect::<String>();
-    let warnings = assembly.chromosomes.iter().flat_map(|it| it.figures.warnings(&hic, &relative));
-    warnings.for_each(|warning| tracing::warn!("{}", warning.sentence));
-    assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));
-    assembly.distant.inspect(|pairs| tracing::warn!("{pairs}"));
-    for (library, measured) in lanes.iter().zip(&assembly.mate_libraries) {
-        measured.as_ref().err().inspect(|reason| tracing::warn!("{}", reason.warning(library)));
-    }
-    assembly.ensure_contigs(&options)?;
-    assembly.write(&args.assembly.out, forfeited)
 }

@@ -9,10 +9,12 @@ use thresh_exchange::Routing;
 use thresh_files::FirstOut;
 
 use crate::args::Job;
-use crate::pipe_memory::PipeMemory;
-use crate::record::Receipt;
-use crate::resources::{NODES_FOR_A_STREAM, Resources};
-use crate::{machine, memory, output};
+use crate::host::machine;
+use crate::output;
+use crate::output::receipt::Receipt;
+use crate::process::memory;
+use crate::sizing::pipe_memory::PipeMemory;
+use crate::sizing::resources::{NODES_FOR_A_STREAM, Resources};
 
 /// Work stealing is used from this many batches for each node. With fewer, its messages cost more time than it saves.
 const WORK_STEALING_FROM_BATCHES: usize = 64;

@@ -10,8 +10,8 @@ use thresh_reads::{
 };
 use thresh_rules::library::GivenAs;
 
-use crate::look::Look;
-use crate::many_files::look_at_each;
+use crate::process::look::Look;
+use crate::process::many_files::look_at_each;
 
 /// Makes a given path absolute, with `-` for standard input.
 pub fn absolute(given: &Path) -> std::io::Result<PathBuf> {

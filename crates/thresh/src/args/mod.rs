@@ -2,6 +2,9 @@
 
 mod check;
 mod evaluation;
+pub mod lanes;
+#[cfg(test)]
+mod options_page;
 mod scaffold;
 mod tables;
 mod values;
@@ -27,9 +30,9 @@ pub use self::tables::{Count, Dump, Matrix, USUAL_K};
 use self::values::{
     List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_ranks, parse_two_files, read_list,
 };
-pub use self::values::{NOWHERE, parse_seconds, parse_size, peer_list};
-use crate::allocation::Bound;
-use crate::{lanes, machine};
+pub use self::values::{NOWHERE, parse_coverage, parse_seconds, parse_size, peer_list};
+use crate::host::allocation::Bound;
+use crate::host::machine;
 
 /// The limit on `--nodes`. It is four times the largest job that has been tested.
 pub const MOST_NODES: usize = 4096;
@@ -133,7 +136,7 @@ pub struct Assembly {
     genome_size: Option<u64>,
 
     /// How many times the reads cover one copy of the genome, both of its haplotypes together. It settles the same [default: estimated]
-    #[arg(long, value_name = "X", value_parser = crate::plan::parse_coverage, conflicts_with = "unitigs")]
+    #[arg(long, value_name = "X", value_parser = parse_coverage, conflicts_with = "unitigs")]
     copy_depth: Option<f64>,
 
     /// What the names of the contigs begin with. They are numbered from 1, longest first

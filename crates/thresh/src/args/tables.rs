@@ -102,7 +102,7 @@ impl Matrix {
     pub fn into_job(self) -> Result<Job> {
         let Self { samples, out, min_count, min_samples, force, cluster } = self;
         ensure!(cluster.stream.is_empty(), "a matrix is made of tables, and takes no reads; leave out --stream");
-        let panel = Panel::read(&crate::lanes::absolute(&samples)?, min_count.0, min_samples)?;
+        let panel = Panel::read(&crate::args::lanes::absolute(&samples)?, min_count.0, min_samples)?;
         let assembly = Assembly::counting(Files::default(), out, Some(panel.k()), min_count, force);
         Job::without_contigs(Task::Matrix(panel.into()), assembly, cluster)
     }

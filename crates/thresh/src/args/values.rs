@@ -12,7 +12,7 @@ use thresh_files::ListFile;
 use thresh_reads::url;
 use thresh_rules::Haplotypes;
 
-use crate::look::Look;
+use crate::process::look::Look;
 
 /// The address that is listed for a node that was never started. Connections to it are refused at once.
 pub const NOWHERE: &str = "127.0.0.1:0";
@@ -27,7 +27,7 @@ pub struct List(pub Vec<PathBuf>);
 
 /// Reads a list of paths. That is done once, with the command line, since the list may come from a pipe.
 pub fn read_list(list: PathBuf) -> Result<List, String> {
-    let list = crate::lanes::absolute(&list).unwrap_or(list);
+    let list = crate::args::lanes::absolute(&list).unwrap_or(list);
     let _look = Look::at_input(&list).filter(|_| thresh_reads::is_regular_file(&list));
     let read = |file: File| {
         let (guard, text) = (ListFile::of(&file)?, io::read_to_string(thresh_reads::StreamFile::new(file)?)?);
@@ -45,8 +45,8 @@ pub fn read_list(list: PathBuf) -> Result<List, String> {
     };
     match thresh_reads::open_file(&list).and_then(read) {
         // Any error that is returned here gets the exit code of a wrong command line.
-        Err(error) if crate::exit::may_pass(&error) => {
-            crate::exit::with(&thresh_reads::InputError::unreadable(&list, error).into())
+        Err(error) if crate::process::exit::may_pass(&error) => {
+            crate::process::exit::with(&thresh_reads::InputError::unreadable(&list, error).into())
         }
         Err(error) => Err(format!("cannot read it as a list of paths, one on each line: {error}")),
         Ok((true, _)) if !thresh_reads::is_regular_file(&list) => {
@@ -148,4 +148,9 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     let unit = if text.to_uppercase().ends_with(['K', 'M', 'G', 'T']) { "iB" } else { "" };
     let size = format!("{text}{unit}").parse::<ByteSize>().ok().filter(|size| size.0 > 0);
     size.map(|size| size.0).ok_or_else(|| "give a size such as 512M or 60G".to_owned())
+}
+
+pub fn parse_coverage(text: &str) -> Result<f64, &'static str> {
+    let coverage = text.trim_end_matches(['x', 'X']).parse().ok();
+    coverage.filter(|&it| it > 0.0).ok_or("give a positive number, such as 13")
 }

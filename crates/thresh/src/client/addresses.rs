@@ -11,7 +11,7 @@ use thresh_cluster::Network;
 use thresh_transport::{Endpoint, Stream};
 
 use crate::args::{NOWHERE, peer_list};
-use crate::listing::Listing;
+use crate::state::listing::Listing;
 
 const POLL: Duration = Duration::from_secs(1);
 

@@ -22,9 +22,9 @@ use tokio::task::JoinSet;
 
 use self::addresses::{LatestAddresses, first_addresses};
 use crate::args::peer_list;
-use crate::listing::Listing;
-use crate::lock::WHOLE;
-use crate::machine;
+use crate::host::machine;
+use crate::state::listing::Listing;
+use crate::state::lock::WHOLE;
 use crate::state::{PEERS, SECRET, STATE, StateDir};
 
 /// A script may start a client right after its job, before that has locked its state folder.
@@ -104,7 +104,7 @@ impl Contact {
             (self.state_dir.as_deref().map(StateDir::named_by), self.out.as_ref().map(|it| it.join(STATE)));
         // Under `srun`, the addresses are in OUT whatever `--state-dir` the job has.
         let is_listed = given.as_ref().is_some_and(|it| it.join(PEERS).exists());
-        in_out.clone().filter(|it| !is_listed && crate::slurm::has_met_in(it)).or(given).or(in_out)
+        in_out.clone().filter(|it| !is_listed && crate::state::meetings::has_met_in(it)).or(given).or(in_out)
     }
 
     fn in_state(&self, name: &str) -> PathBuf {

@@ -28,8 +28,8 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use super::spool::Spool;
 use super::submit::{measure, submit_all};
-use crate::exit::Transient;
 use crate::inputs::Pipe;
+use crate::process::exit::Transient;
 
 /// How often a feeder that could restore lost batches asks whether the job needs them.
 const SPOOL_POLL: Duration = Duration::from_millis(500);

@@ -105,7 +105,7 @@ fn for_each_batch<const W: usize>(
         );
     }
     if let Some(path) = &args.fasta {
-        thresh_reads::for_each_record(crate::lanes::absolute(path)?, |_, letters| {
+        thresh_reads::for_each_record(crate::args::lanes::absolute(path)?, |_, letters| {
             kmers_of(letters, k).try_for_each(|kmer| {
                 kmers.push(kmer);
                 if kmers.len() < BATCH { Ok(()) } else { visit(std::mem::take(&mut kmers)) }

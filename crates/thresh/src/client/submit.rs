@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc, watch};
 
 use super::Contact;
 use super::probation::Probation;
-use crate::lanes::{distinct_paths, ensure_no_index};
+use crate::args::lanes::{distinct_paths, ensure_no_index};
 
 /// Batches are kept until they are acknowledged, so reading gets only this many bytes of text ahead of that.
 const MOST_TEXT_KEPT: u64 = 1 << 30;
@@ -107,7 +107,7 @@ fn ensure_sound(files: &ReadFiles) -> Result<Vec<Option<SoundFile>>, InputError>
     let is_regular = |path: &Path| {
         thresh_reads::url::is_url(path) || path.is_file() && thresh_files::open_input(path).is_ok() && is_at_start(path)
     };
-    let threads = crate::machine::cores() / files.files().count();
+    let threads = crate::host::machine::cores() / files.files().count();
     let check = |path: &PathBuf| is_regular(path).then(|| SoundFile::new(Input::open(path)?, threads)).transpose();
     Vec::from_iter(files.files()).into_par_iter().map(check).collect()
 }

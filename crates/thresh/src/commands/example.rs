@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 
 /// Each file by its path below `examples/`, with its content.
 macro_rules! carried {
-    ($($path:literal,)*) => { &[$(($path, include_bytes!(concat!("../../../examples/", $path))),)*] };
+    ($($path:literal,)*) => { &[$(($path, include_bytes!(concat!("../../../../examples/", $path))),)*] };
 }
 
 const FILES: &[(&str, &[u8])] = carried! {

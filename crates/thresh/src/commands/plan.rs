@@ -17,12 +17,13 @@ use thresh_rules::Options;
 use thresh_rules::chromosomes::regions::Bounds;
 use thresh_table::Sample;
 
-use crate::allocation::Bound;
-use crate::args::{Assembly, MOST_NODES, USUAL_K, parse_size};
-use crate::demand::Genome;
-use crate::input_size::InputSize;
-use crate::resources::default_nodes;
-use crate::{inputs, machine};
+use crate::args::{Assembly, MOST_NODES, USUAL_K, parse_coverage, parse_size};
+use crate::host::allocation::Bound;
+use crate::host::machine;
+use crate::inputs;
+use crate::sizing::demand::Genome;
+use crate::sizing::input_size::{InputSize, likely_letters};
+use crate::sizing::resources::default_nodes;
 
 /// With fewer nodes than this, the loss of one node pauses the job.
 const FEWEST_NODES: usize = 3;
@@ -155,11 +156,6 @@ struct OneHost {
     seconds: f64,
 }
 
-pub fn parse_coverage(text: &str) -> Result<f64, &'static str> {
-    let coverage = text.trim_end_matches(['x', 'X']).parse().ok();
-    coverage.filter(|&it| it > 0.0).ok_or("give a positive number, such as 13")
-}
-
 fn parse_heterozygosity(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|it| (0.0..0.1).contains(it)).ok_or("give a share below 0.1, such as 0.005 for 0.5%")
 }
@@ -210,7 +206,7 @@ impl Ordering {
     fn of(args: &Args, hic: &[PathBuf]) -> Result<Self> {
         let sizes: Vec<_> = hic.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
         let hic_bases: u64 = sizes.iter().map(InputSize::bases).sum();
-        let letters = args.assembly.evidence.relative.as_deref().map_or(0, inputs::likely_letters);
+        let letters = args.assembly.evidence.relative.as_deref().map_or(0, likely_letters);
         Ok(Self {
             hic_bases,
             saved_bytes: sizes.iter().map(InputSize::packed_bytes).sum::<u64>() + letters / 4,

@@ -7,7 +7,7 @@ use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
-use crate::allocation;
+use super::allocation;
 
 /// The allocator reserves addresses a gibibyte at a time. The rest is for the code, and for threads that come and go.
 const RESERVED_ADDRESSES: u64 = 1280 << 20;

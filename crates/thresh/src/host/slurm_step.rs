@@ -2,8 +2,8 @@
 
 use rustix::process::getpgrp;
 
-use crate::allocation::{self, variable};
-use crate::machine;
+use super::allocation::variable;
+use super::{allocation, machine};
 
 /// This process's place among the tasks that one `srun` has started.
 pub struct Step {

@@ -1,5 +1,8 @@
 //! Turns the paths on the command line into the inputs that a node declares to its job.
 
+mod stray_assembly;
+pub mod unreadable;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -11,12 +14,12 @@ use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Likeness,
 use thresh_reads::{Input, InputError, Lane, Object, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
 use thresh_rules::warning::{Code, Warning};
 
+use crate::args::lanes::{identity, may_be_by_name, possible_mates};
 use crate::args::{Assembly, Job};
-use crate::lanes::{identity, may_be_by_name, possible_mates};
-use crate::look::Look;
-use crate::many_files::look_at_each;
-use crate::pipe_memory::PipeMemory;
-use crate::termination::WatchedPipe;
+use crate::process::look::Look;
+use crate::process::many_files::look_at_each;
+use crate::process::termination::WatchedPipe;
+use crate::sizing::pipe_memory::PipeMemory;
 
 /// An input that can be read only once. Whoever opens it submits it as a stream.
 #[derive(Clone)]
@@ -50,12 +53,12 @@ pub fn declare(
     reader: &str,
     host: &str,
 ) -> Result<(Vec<Declared>, Vec<Pipe>)> {
-    if let Some(inputs) = crate::unreadable::adopted() {
+    if let Some(inputs) = crate::inputs::unreadable::adopted() {
         return Ok((inputs, Vec::new()));
     }
     // Under --peers, other nodes may have saved the batches of a file that is gone. Only the leader knows that.
     let declare_as = |lanes| declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some());
-    let as_others = |error| Ok((crate::unreadable::declare_as_others(job, error)?, Vec::new()));
+    let as_others = |error| Ok((crate::inputs::unreadable::declare_as_others(job, error)?, Vec::new()));
     let mut lanes = match lanes_of(job, earlier, is_saved) {
         Ok(lanes) => lanes,
         Err(error) => return as_others(error),
@@ -66,7 +69,7 @@ pub fn declare(
         tracing::warn!("the files stay paired as when this job began, since not all of its reads can be read anew");
         lanes = begun;
     }
-    crate::lanes::log(&lanes, job.assembly.pairs_nothing(), |lane, files| job.assembly.given_as(lane, files));
+    crate::args::lanes::log(&lanes, job.assembly.pairs_nothing(), |lane, files| job.assembly.given_as(lane, files));
     assert!(cover(&lanes, job.assembly.paths()?.iter()), "each path that is named is in exactly one lane");
     declare_as(lanes).or_else(as_others)
 }
@@ -266,7 +269,7 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
     let is_suspect =
         |lane: &ReadFiles| !lane.has_pairs() && is_regular_file(lane.first()) && !assembly.has_long_reads_in(lane);
     let singles: Vec<_> = lanes.into_iter().filter(|lane| !assembly.pairs_nothing() && is_suspect(lane)).collect();
-    let warnings = crate::lanes::overlooked_mates(singles.iter().map(|lane| lane.first().as_path()));
+    let warnings = crate::args::lanes::overlooked_mates(singles.iter().map(|lane| lane.first().as_path()));
     warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     warnings.into_iter().map(|it| Code::UnpairedReads.saying(it)).collect()
 }
@@ -293,18 +296,7 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
     }
     let files: Vec<_> = job.task.genomes().iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
     ensure!(files.len() < 2 || files[0] != files[1], "{} is given twice; name it once", files[0].display());
-    crate::stray_assembly::ensure_none(job)
-}
-
-/// Guesses the size of an assembly from what this host has of it.
-pub fn likely_letters(assembly: &Path) -> u64 {
-    let _look = Look::at_input(assembly);
-    let parts = thresh_files::parts::locate(assembly).filter(|_| !assembly.exists()).map(|(_, parts)| parts);
-    let files = parts.unwrap_or_else(|| vec![Some(assembly.to_owned())]).into_iter().flatten();
-    files
-        .filter_map(|file| FileFacts::of(&Lane::Single(file), 1 << 20, Stamp::of).ok())
-        .map(|it| it.likely_text_bytes)
-        .sum()
+    crate::inputs::stray_assembly::ensure_none(job)
 }
 
 /// Whether there is known to be no such file. One that cannot be looked at may well be there.

@@ -10,9 +10,9 @@ use anyhow::{Result, ensure};
 use thresh_reads::{Input, first_lengths, is_regular_file};
 
 use crate::args::Job;
-use crate::inputs::likely_letters;
-use crate::lanes::absolute;
-use crate::look::Look;
+use crate::args::lanes::absolute;
+use crate::process::look::Look;
+use crate::sizing::input_size::likely_letters;
 
 const SAMPLED_LETTERS: usize = 4 << 20;
 /// Neither short reads nor merged pairs are longer.

@@ -16,9 +16,10 @@ use thresh_reads::Stamp;
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
-use crate::look::Look;
+use crate::host::machine;
+use crate::process::exit;
+use crate::process::look::Look;
 use crate::state::StateDir;
-use crate::{exit, machine};
 
 const POLL: Duration = Duration::from_millis(200);
 /// A file that is silent for this long may be left to others until it answers.
@@ -39,7 +40,7 @@ type Files = BTreeMap<PathBuf, Signs>;
 /// Waits until the files of this command answer, or another node turns out to read the same. Nothing may have looked at them yet.
 pub fn await_files(job: &Job) -> Result<()> {
     let Some(peers) = job.cluster.peers.as_deref() else { return Ok(()) };
-    let paths: BTreeSet<_> = job.assembly.given_paths().map(crate::lanes::absolute).collect::<Result<_, _>>()?;
+    let paths: BTreeSet<_> = job.assembly.given_paths().map(crate::args::lanes::absolute).collect::<Result<_, _>>()?;
     let probed = paths.clone();
     let (begun, mut _look) = (in_background(|news| probed.into_iter().for_each(|path| probe(path, &news))), None);
     let mut await_silence = |limit| loop {

@@ -25,15 +25,21 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 use tracing::Level;
 
+use super::node;
+use super::node::PlatformHook;
 use crate::args::Job;
 use crate::client::progress;
-use crate::exit::{PANICKED, Panicked, TRY_AGAIN, Transient};
-use crate::lock::TIME_FOR_ORPHANS;
-use crate::node::{self, PlatformHook};
-use crate::record::{Claims, Cleanup, Found, Identity, Launcher, NodeDisk, Placement, Scope, Stage, Survey, upgrade};
-use crate::resources::Resources;
+use crate::host::machine;
+use crate::output::end;
+use crate::process::exit::{PANICKED, Panicked, TRY_AGAIN, Transient};
+use crate::process::memory;
+use crate::record::{
+    Claims, Cleanup, Found, Identity, Launcher, Milestone, NodeDisk, Placement, Scope, Survey, upgrade,
+};
+use crate::sizing::resources::Resources;
+use crate::state::lock::TIME_FOR_ORPHANS;
 use crate::state::{LAUNCH, PEERS, StateDir, read_json, unless_hung};
-use crate::{end, machine, memory, output, setup};
+use crate::{output, setup};
 
 const ALL_NODES: Scope = Scope::AtMost(usize::MAX);
 const MOST_RESTARTS: usize = 3;
@@ -101,7 +107,8 @@ fn finish_cleanup(job: &Job) -> Result<bool> {
     let look = || {
         let (state, identity) =
             (StateDir::existing(&StateDir::path_of(job))?, Identity::of(job, Launcher::Local).ok()?);
-        let is_own = |it: &Found| it.record.stage == Stage::Spent && it.record.taken_up_by == Some(identity.command);
+        let is_own =
+            |it: &Found| it.record.milestone == Milestone::Spent && it.record.taken_up_by == Some(identity.command);
         let jobs = Found::all(job, &identity, Some(&state), ALL_NODES).ok()?;
         let id = Some(jobs.iter().find(|it| identity.concerns(&it.record) && is_own(it))?.id);
         Some((Cleanup { identity, id, keep_state: false, is_resuming: true, earlier: None }, state))

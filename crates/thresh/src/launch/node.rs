@@ -16,12 +16,13 @@ use tokio::task::JoinSet;
 
 use crate::client::pipes::Pipes;
 use crate::client::progress;
-use crate::end::End;
-use crate::exit::Transient;
-use crate::machine;
-use crate::memory::{self, AllocatorTuning};
+use crate::host::machine;
+use crate::output::end::End;
+use crate::process::exit::Transient;
+use crate::process::memory;
+use crate::process::memory::AllocatorTuning;
+use crate::process::termination::{Postponement, await_time_limit, end_by};
 use crate::record::{Launcher, NodeDisk};
-use crate::termination::{Postponement, await_time_limit, end_by};
 
 /// A job's pause begins only once its nodes have found a leader and have gathered. So the client of a node's pipes waits this
 /// much longer than the pause limit, and leaves it to the job to give up.

@@ -11,18 +11,21 @@ use thresh_cluster::{BEFORE_READER, Client, Config, DiskRoom, Outcome};
 use thresh_files::{Access, NodeFiles};
 use thresh_transport::{Endpoint, Secret};
 
+use super::node;
+use super::node::{PlatformHook, StandaloneNode};
 use crate::args::{Job, peer_list};
 use crate::client::pipes::Pipes;
-use crate::end::End;
-use crate::lock::{FolderLock, TIME_TO_DIE};
-use crate::node::{self, PlatformHook, StandaloneNode};
+use crate::host::machine;
+use crate::output::end::End;
 use crate::record::{
     Attempt, Claims, Cleanup, Found, Identity, Launcher, NodeDisk, Refusal, Scope, Survey, jobs_beside, upgrade,
 };
-use crate::resources::Resources;
-use crate::sick_disk::SickDisk;
+use crate::sizing::input_size;
+use crate::sizing::resources::Resources;
+use crate::state::lock::{FolderLock, TIME_TO_DIE};
+use crate::state::sick_disk::SickDisk;
 use crate::state::{PEERS, SECRET, StateDir, unless_hung};
-use crate::{input_size, inputs, machine, setup};
+use crate::{inputs, setup};
 
 /// Runs the node until the job ends.
 pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
@@ -98,7 +101,7 @@ fn existing_state(job: &Job) -> Option<StateDir> {
     StateDir::existing(&StateDir::path_of(job))
 }
 
-/// See [`crate::sick_disk`].
+/// See [`crate::state::sick_disk`].
 fn run_without_folder(
     job: &Job,
     (peers, node_id): (Vec<String>, usize),

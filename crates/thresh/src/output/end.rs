@@ -8,8 +8,8 @@ use thresh_cluster::{AssemblyVersion, Node, Outcome, ReadLane, SavedJob, Success
 use thresh_reads::Stamp;
 
 use crate::args::Job;
-use crate::exit::Transient;
-use crate::patience::Patience;
+use crate::process::exit::Transient;
+use crate::process::patience::Patience;
 
 /// However short the pause limit, the reading of one batch may take this many seconds.
 const LEAST_SECONDS_FOR_A_BATCH: u64 = 10;

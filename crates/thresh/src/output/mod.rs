@@ -1,5 +1,8 @@
 //! Checks OUT before a job starts, and tells scripts afterwards whether it holds their command's result.
 
+pub mod end;
+pub mod receipt;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
@@ -13,9 +16,10 @@ use thresh_reads::{ReadFiles, Stamp, is_pipe};
 use thresh_version::VERSION;
 
 use crate::args::{Assembly, Cluster, Evidence, Job};
-use crate::lock::TIME_TO_DIE;
-use crate::slurm_step::Step;
-use crate::{inputs, machine};
+use crate::host::machine;
+use crate::host::slurm_step::Step;
+use crate::inputs;
+use crate::state::lock::TIME_TO_DIE;
 
 /// The terms of a [`request`] that all nodes of a job have in common.
 const COMMON_TERMS: [&str; 9] =
@@ -196,7 +200,7 @@ pub fn request(job: &Job) -> Result<Value> {
         request["step"] = json!(step);
     }
     // The example script goes by this, since the user may give a run id of their own.
-    if let Some(number) = crate::allocation::variable::<String>("SLURM_JOB_ID") {
+    if let Some(number) = crate::host::allocation::variable::<String>("SLURM_JOB_ID") {
         request["slurm_job"] = json!(number);
     }
     if !job.task.genomes().is_empty() {

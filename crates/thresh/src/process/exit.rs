@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Write};
 use rustix::io::Errno;
 use thresh_reads::{Cause, InputError};
 
-use crate::log;
+use super::log;
 
 /// The input, the options or the folders are at fault, and the same command would fail again.
 const REFUSED: i32 = 1;

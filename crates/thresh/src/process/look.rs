@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::exit::{self, Transient};
+use super::exit;
+use super::exit::Transient;
 
 const LEAST_SECONDS: u64 = 10;
 

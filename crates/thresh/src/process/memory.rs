@@ -1,6 +1,6 @@
 //! Sets up the allocator so that a node stays within `--memory`, and pays for each of its pages only once.
 //!
-//! Large blocks lie in a heap that [keeps freed pages](crate::allocator) up to a ceiling. Unless memory is very short, those
+//! Large blocks lie in a heap that [keeps freed pages](crate::process::allocator) up to a ceiling. Unless memory is very short, those
 //! are huge pages, and the ones that the table will need are [touched ahead of time](AllocatorTuning).
 
 use std::cell::Cell;
@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use thresh_cluster::{Config, Observer, SourceKind};
 
-use crate::look::Look;
-use crate::{allocator, machine};
+use super::allocator;
+use super::look::Look;
+use crate::host::machine;
 
 /// Freed memory is returned when less than one byte in this many of a node's memory is left. The margin is for pages that
 /// have been allocated and are touched only later.

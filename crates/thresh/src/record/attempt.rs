@@ -16,12 +16,13 @@ use thresh_files::MarkedFolder;
 
 use super::decide::{self, Command, Decision, Inputs, decide};
 use super::discard::keeping;
-use super::results::Receipt;
-use super::{Cleanup, Found, Identity, Launcher, Placement, Record, Scope, Stage, links_to};
+use super::identity::links_to;
+use super::{Cleanup, Found, Identity, Launcher, Milestone, Placement, Record, Scope};
 use crate::args::Job;
 use crate::client::pipes::Pipes;
-use crate::many_files::look_at_each;
-use crate::resources::Resources;
+use crate::output::receipt::Receipt;
+use crate::process::many_files::look_at_each;
+use crate::sizing::resources::Resources;
 use crate::state::{STATE, StateDir, unless_hung};
 use crate::{inputs, output, setup};
 
@@ -51,7 +52,7 @@ impl Claims {
                 // A host that is new to a job of `srun` has nothing to go by, and leaves it to the others.
                 let is_new_host = manifests.is_empty() && disks.is_some();
                 identity.concerns(record)
-                    && (record.stage != Stage::Kept || record.taken_up_by == Some(identity.command))
+                    && (record.milestone != Milestone::Kept || record.taken_up_by == Some(identity.command))
                     && (is_new_host
                         || is_clearing_task(record, &identity)
                         || manifests.iter().any(|it| it.may_have_published(&spec, result)))
@@ -211,7 +212,7 @@ impl<'a> Survey<'a> {
         let (identity, last) = (self.command.identity.clone(), self.jobs.iter().map(|it| it.record.generation).max());
         let fresh = identity.record(last.map_or(0, |it| it + 1), Some(nodes), inputs.clone());
         let first_results = Some(Vec::from_iter(self.command.receipts.iter().map(|it| it.id)));
-        let slurm_job = crate::allocation::variable("SLURM_JOB_ID");
+        let slurm_job = crate::host::allocation::variable("SLURM_JOB_ID");
         let first_links = self.job.assembly.paths().ok().map(|paths| links_to(&paths));
         let fresh = Record { earlier_jobs: self.finished_jobs(), first_results, first_links, slurm_job, ..fresh };
         let record = match resumed.map(|it| it.record.clone()) {
@@ -232,7 +233,7 @@ impl<'a> Survey<'a> {
         // Streams are the reads of the command under which they are closed.
         let takes_over = resumed.as_ref().is_some_and(|it| {
             let is_unfilled = it.has_stream() && it.sources().iter().all(|it| it.closed.is_none());
-            it.record.stage == Stage::Open
+            it.record.milestone == Milestone::Open
                 && !it.manifests.is_empty()
                 && is_unfilled
                 && inputs::are_same(&it.record.inputs, &inputs, false)
@@ -317,7 +318,9 @@ impl Attempt {
 
 /// Whether a task of `srun` with this command has begun to delete the folder. Its manifests may have gone already.
 fn is_clearing_task(record: &Record, identity: &Identity) -> bool {
-    record.launcher.home().is_some() && record.stage == Stage::Spent && record.taken_up_by == Some(identity.command)
+    record.launcher.home().is_some()
+        && record.milestone == Milestone::Spent
+        && record.taken_up_by == Some(identity.command)
 }
 
 fn ensure_none_in_state(inputs: &[Declared], out: &Path) -> Result<()> {

@@ -14,9 +14,9 @@ use thresh_cluster::{Declared, Keeping, Outcome, SourceKind};
 use thresh_files::Lock;
 use thresh_reads::{Input, Stamp};
 
-use super::{Found, Identity, Launcher, Record, Stage};
-use crate::end::End;
-use crate::lock::TIME_FOR_ORPHANS;
+use super::{Found, Identity, Launcher, Milestone, Record};
+use crate::output::end::End;
+use crate::state::lock::TIME_FOR_ORPHANS;
 use crate::state::{NodeDir, StateDir};
 
 /// Deals with the folders of a command's job, and of the others with its name.
@@ -212,8 +212,8 @@ impl Cleanup {
 
     /// Notes that this command is done with a folder that stays.
     fn leave(&self, folder: &NodeDir, record: Record) -> Result<()> {
-        let stage = if self.keep_state { Stage::Kept } else { record.stage };
-        folder.write_record(&Record { stage, spent_job: None, taken_up_by: None, ..record })
+        let milestone = if self.keep_state { Milestone::Kept } else { record.milestone };
+        folder.write_record(&Record { milestone, spent_job: None, taken_up_by: None, ..record })
     }
 
     fn read(&self, folder: &NodeDir) -> Result<Option<Found>> {
@@ -246,8 +246,8 @@ pub(super) fn success_frees(found: &Found, identity: &Identity) -> bool {
 }
 
 pub(super) fn keeping(record: &Record, identity: &Identity) -> Keeping {
-    match record.stage {
-        Stage::Kept => Keeping::Kept,
+    match record.milestone {
+        Milestone::Kept => Keeping::Kept,
         _ if !identity.assembles && record.command != Some(identity.command) => Keeping::Borrowed,
         _ => Keeping::None,
     }
@@ -275,7 +275,7 @@ fn takes_over(later: &Record, end: &Record) -> bool {
 
 /// Notes that this command has seen the job with this id succeed, and may delete its reads.
 pub(super) fn spend(record: &mut Record, job: u64, identity: &Identity) {
-    (record.stage, record.spent_job, record.taken_up_by) = (Stage::Spent, Some(job), Some(identity.command));
+    (record.milestone, record.spent_job, record.taken_up_by) = (Milestone::Spent, Some(job), Some(identity.command));
 }
 
 /// Notes that a folder stays only for its reads, and says so. If this very command has begun its job, it now means another.

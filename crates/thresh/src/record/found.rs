@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use thresh_cluster::{FolderBeside, SavedJob, Source, SourceKind};
 
-use super::{Identity, LastTeam, Launcher, Record, Stage};
+use super::{Identity, LastTeam, Launcher, Milestone, Record};
 use crate::args::Job;
 use crate::state::{NodeDir, STATE, StateDir};
 
@@ -95,7 +95,7 @@ impl Found {
             && !(record.is_replaced || self.is_spent() || manifests.is_empty())
             && self.nodes().is_some_and(|nodes| 2 * folders.len() > nodes)
             && is_in_out().is_some()
-            && (record.stage == Stage::Kept
+            && (record.milestone == Milestone::Kept
                 || thresh_files::out::held(out).is_ok_and(|it| !it.is_some_and(has_published)))
     }
 
@@ -127,10 +127,10 @@ impl Found {
             Record { launcher, command: None, copy, ..identity.record(0, None, inputs) }
         });
         // The node may have joined another job since, or hold batches that the job has forgotten.
-        if record.stage == Stage::Spent
+        if record.milestone == Milestone::Spent
             && (record.was_unread || manifest.iter().any(|it| Some(it.id) != record.spent_job))
         {
-            record.stage = Stage::Open;
+            record.milestone = Milestone::Open;
         }
         let disks = names.iter().filter_map(|name| Some(name.strip_prefix(NodeDir::DISK)?.to_owned()));
         Ok(Some(Self {
@@ -148,7 +148,7 @@ impl Found {
 
     /// Any copy may have missed a change, or may have been made up.
     fn merge(&mut self, mut other: Self) {
-        let age = |it: &Record| (it.nodes.is_some(), it.stage, it.is_replaced, it.taken_up_by.is_some());
+        let age = |it: &Record| (it.nodes.is_some(), it.milestone, it.is_replaced, it.taken_up_by.is_some());
         // While its home was elsewhere, the same command may have begun another job on the hosts.
         let in_home = [&*self, &other].into_iter().find(|it| it.disks.is_some()).and_then(|it| it.record.command);
         if age(&other.record) > age(&self.record) {
@@ -213,7 +213,7 @@ impl Found {
 
     /// Whether the batches here are those of a job that has no more use for them.
     pub fn is_spent(&self) -> bool {
-        self.record.stage == Stage::Spent
+        self.record.milestone == Milestone::Spent
     }
 }
 

@@ -11,8 +11,6 @@
 //! 4. The old notes and checkpoints are deleted, and the mark is renamed.
 //! 5. The folder is moved. Only then does the rest of thresh see it.
 
-pub mod first_release;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -23,14 +21,15 @@ use anyhow::{Context, Result};
 use thresh_cluster::{Declared, SavedJob, reseed_manifest};
 use thresh_files::{Access, Mark, MarkedFolder, RECORD};
 
-use self::first_release::{
-    BUILD, DISPLACED, FIRST_ATTEMPT, FirstAttempt, LINEAGE, LINEAGE_PREFIX, LineageNote, is_obsolete, parse_attempt,
-    parse_folder_name, read_note,
-};
 use super::discard::can_be_read_again;
-use super::{FORMAT, Found, Identity, Launcher, Record, Stage};
+use super::{FORMAT, Found, Identity, Launcher, Milestone, Record};
 use crate::args::{Job, peer_list};
-use crate::lock::{self, TIME_TO_DIE};
+use crate::state::first_release::{
+    self, BUILD, DISPLACED, FIRST_ATTEMPT, FirstAttempt, LINEAGE, LINEAGE_PREFIX, LineageNote, is_obsolete,
+    parse_attempt, parse_folder_name, read_note,
+};
+use crate::state::lock;
+use crate::state::lock::TIME_TO_DIE;
 use crate::state::{NodeDir, STATE, StateDir};
 
 /// Upgrades the jobs in `state` that have the command's name. The caller has locked that folder, but no node's.
@@ -228,10 +227,10 @@ impl<'a> Upgrade<'a> {
         record.command = Some(translate(first.command)).filter(|_| first.command != 0);
         record.was_unread |= first.was_unread;
         if first.is_spent {
-            (record.stage, record.taken_up_by) = (Stage::Spent, record.command);
+            (record.milestone, record.taken_up_by) = (Milestone::Spent, record.command);
             record.spent_job = manifest.map(|it| it.id);
         } else if first.has_succeeded {
-            (record.stage, record.taken_up_by) = (Stage::Kept, first.later_command.map(translate));
+            (record.milestone, record.taken_up_by) = (Milestone::Kept, first.later_command.map(translate));
         }
     }
 
@@ -283,7 +282,7 @@ impl<'a> Upgrade<'a> {
             let record = self.record(Launcher::Peers, 0, Some(peers), Vec::new());
             create(
                 &self.state.folder(job, Some(node)),
-                &Record { stage: Stage::Spent, spent_job: Some(job), ..record },
+                &Record { milestone: Milestone::Spent, spent_job: Some(job), ..record },
             )?;
             folder.forget_finished_job(key, node as u64, job).with_context(trouble)?;
         }
@@ -344,7 +343,7 @@ impl OldFolder {
             return Ok(());
         }
         let (place, record) = (state.folder(job.id, Some(self.node)), self.plan.record.clone());
-        let record = Record { command: None, stage: Stage::Open, spent_job: None, taken_up_by: None, ..record };
+        let record = Record { command: None, milestone: Milestone::Open, spent_job: None, taken_up_by: None, ..record };
         create(&place, &Record { inputs, is_replaced: true, ..record })?;
         let new = place.open()?;
         for name in old.list()?.iter().filter(|name| name.starts_with(NodeDir::BATCHES)) {

@@ -11,7 +11,7 @@ use serde::Serialize;
 use thresh_cluster::LocalSample;
 use thresh_rules::Options;
 
-use crate::input_size::InputSize;
+use super::input_size::InputSize;
 
 /// At most about so many bases are read to guess the coverage, which takes seconds.
 const MOST_PROFILED_BASES: f64 = 4e9;

@@ -7,8 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::Result;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use thresh_cluster::{Declared, SourceKind};
-use thresh_reads::{Batch, Input, InputError};
+use thresh_cluster::{Declared, FileFacts, SourceKind};
+use thresh_reads::{Batch, Input, InputError, Lane, Stamp};
+
+use crate::process::look::Look;
 
 const SAMPLE_BYTES: u64 = 1 << 20;
 const SAMPLED_LANES: usize = 2;
@@ -67,7 +69,7 @@ impl From<InputError> for Stop {
 
 impl InputSize {
     pub fn of(path: &Path) -> Result<Self> {
-        let _look = crate::look::Look::at_input(path);
+        let _look = crate::process::look::Look::at_input(path);
         let input = Input::open(path)?;
         if input.has_alignments() {
             return Self::of_alignments(&input);
@@ -155,4 +157,15 @@ impl InputSize {
         let batches = self.likely_text_bytes.div_ceil(batch_size).max(1);
         batches.saturating_mul(thresh_cluster::saved_bytes(self.packed_bytes() / batches))
     }
+}
+
+/// Guesses the size of an assembly from what this host has of it.
+pub fn likely_letters(assembly: &Path) -> u64 {
+    let _look = Look::at_input(assembly);
+    let parts = thresh_files::parts::locate(assembly).filter(|_| !assembly.exists()).map(|(_, parts)| parts);
+    let files = parts.unwrap_or_else(|| vec![Some(assembly.to_owned())]).into_iter().flatten();
+    files
+        .filter_map(|file| FileFacts::of(&Lane::Single(file), 1 << 20, Stamp::of).ok())
+        .map(|it| it.likely_text_bytes)
+        .sum()
 }

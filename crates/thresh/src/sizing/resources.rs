@@ -9,13 +9,13 @@ use thresh_reads::{Input, is_regular_file};
 use thresh_rules::chromosomes::regions::Bounds;
 use thresh_rules::library::GivenAs;
 
+use super::input_size::likely_letters;
+use super::pipe_memory::PipeMemory;
 use crate::args::Job;
-use crate::inputs::likely_letters;
-use crate::look::Look;
-use crate::machine;
-use crate::memory::{bases_with_longest_record, count_later_windows, longest_window_bytes};
-use crate::pipe_memory::PipeMemory;
-use crate::slurm_step::Step;
+use crate::host::machine;
+use crate::host::slurm_step::Step;
+use crate::process::look::Look;
+use crate::process::memory::{bases_with_longest_record, count_later_windows, longest_window_bytes};
 
 /// By default a command starts one node for so many threads.
 const THREADS_PER_NODE: usize = 4;
@@ -79,7 +79,7 @@ impl Resources {
 
     /// Each node needs decoders of its own, and those of CRAM may take gigabytes.
     fn default_nodes_for(&self, job: &Job) -> usize {
-        let windows = crate::many_files::look_at_each(&job.assembly.paths().unwrap_or_default(), |path| {
+        let windows = crate::process::many_files::look_at_each(&job.assembly.paths().unwrap_or_default(), |path| {
             let _look = Look::at_input(path.as_ref());
             is_regular_file(path).then(|| Input::open(path).ok()).flatten().map_or(0, |it| it.long_window_bytes())
         });

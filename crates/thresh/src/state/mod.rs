@@ -12,6 +12,13 @@
 //!
 //! The user's own files may be here too, even under these names. [`thresh_files`] tells them apart.
 
+pub mod first_release;
+pub mod listing;
+pub mod lock;
+pub mod meetings;
+pub mod record;
+pub mod sick_disk;
+
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -25,13 +32,13 @@ use thresh_cluster::{Config, Declared, SavedJob, SourceKind, out_digest};
 use thresh_files::{Access, JobFolder, Lock, Mark, MarkedFolder, Mount, NodeFiles, RECORD, SharedFolder};
 use thresh_transport::Secret;
 
+use self::first_release::may_be_old_folder;
+use self::listing::{Listing, lock_of, place_of};
+use self::lock::FolderLock;
+use self::record::{FORMAT, Milestone, Record};
 use crate::args::Job;
-use crate::input_size::saved_bytes_of;
-use crate::listing::{Listing, lock_of, place_of};
-use crate::lock::{self, FolderLock};
-use crate::look::Look;
-use crate::record::upgrade::first_release::may_be_old_folder;
-use crate::record::{FORMAT, Record, Stage};
+use crate::process::look::Look;
+use crate::sizing::input_size::saved_bytes_of;
 
 /// The name of the state folder in OUT, where it is unless the user says otherwise.
 pub const STATE: &str = "state";
@@ -252,7 +259,7 @@ impl StateDir {
     fn has_job(&self) -> Result<bool> {
         let is_over = |it: &NodeDir| {
             let is_bare = it.list().is_ok_and(|names| names.iter().all(|it| it == RECORD || !NodeFiles::is_ours(it)));
-            is_bare && matches!(it.record(), Ok(Some(record)) if record.stage == Stage::Spent)
+            is_bare && matches!(it.record(), Ok(Some(record)) if record.milestone == Milestone::Spent)
         };
         Ok(self.folders()?.iter().any(|it| !it.folder.is_surely_unmarked() && !is_over(it))
             || self.has_old_folders()?)

@@ -16,7 +16,7 @@ use anyhow::Result;
 use thresh_cluster::{Disk, File};
 use thresh_files::NodeFiles;
 
-use crate::patience::Patience;
+use crate::process::patience::Patience;
 use crate::state::StateDir;
 
 /// However short the pause limit, a busy disk gets this long.

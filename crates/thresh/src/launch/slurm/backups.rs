@@ -16,10 +16,10 @@ use thresh_files::{Access, Lock};
 use super::peer_list::PeerList;
 use super::{spares, state_place};
 use crate::args::Job;
-use crate::end::End;
-use crate::lock::{FolderLock, TIME_TO_DIE};
-use crate::patience::Patience;
+use crate::output::end::End;
+use crate::process::patience::Patience;
 use crate::record::{Attempt, Backup, Cleanup, NodeDisk, warn_of_no_backup};
+use crate::state::lock::{FolderLock, TIME_TO_DIE};
 use crate::state::{StateDir, unless_hung};
 
 /// A host's folder of backups, while a task writes one there.

@@ -5,9 +5,9 @@
 
 use std::thread::JoinHandle;
 
-use crate::allocation::{scontrol, variable};
-use crate::machine;
-use crate::slurm_step::Step;
+use crate::host::allocation::{scontrol, variable};
+use crate::host::machine;
+use crate::host::slurm_step::Step;
 
 /// An option of Slurm's that decides whether a job outlives a fault.
 struct Flag {

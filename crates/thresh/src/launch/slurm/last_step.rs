@@ -15,9 +15,9 @@ use tokio::task::JoinSet;
 
 use super::rendezvous::{Rendezvous, pause_since};
 use crate::args::{NOWHERE, peer_list};
-use crate::listing::Listing;
-use crate::machine;
-use crate::slurm_step::Step;
+use crate::host::machine;
+use crate::host::slurm_step::Step;
+use crate::state::listing::Listing;
 use crate::state::{PEERS, StateDir};
 
 /// Many tasks may ask at once, so each asks only so many nodes.

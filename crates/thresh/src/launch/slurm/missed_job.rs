@@ -9,8 +9,8 @@ use thresh_files::out;
 
 use super::peer_list::PeerList;
 use crate::args::Job;
+use crate::host::slurm_step::{Step, is_only_command_of_task};
 use crate::output;
-use crate::slurm_step::{Step, is_only_command_of_task};
 
 const LATE_TASKS: &str = "late_tasks";
 

@@ -27,19 +27,22 @@ use self::backups::Backups;
 use self::missed_job::MissedJob;
 use self::peer_list::{Claim, Current, Findings, Folder, Needs, Objection, PeerList, Place, Registration};
 use self::rendezvous::Rendezvous;
-pub use self::rendezvous::has_met_in;
 use self::time_limit::SavedWork;
+use super::node;
+use super::node::{PlatformHook, StandaloneNode};
 use crate::args::Job;
-use crate::exit::Transient;
-use crate::lock::{FolderLock, TIME_TO_DIE};
-use crate::node::{self, PlatformHook, StandaloneNode};
+use crate::host::slurm_step::Step;
+use crate::host::{allocation, machine};
+use crate::output::end;
+use crate::process::exit::Transient;
+use crate::process::termination;
 use crate::record::{
     Attempt, Claims, Cleanup, Found, Launcher, Membership, NodeDisk, Placement, Refusal, Scope, Survey, upgrade,
 };
-use crate::resources::Resources;
-use crate::slurm_step::Step;
+use crate::sizing::resources::Resources;
+use crate::state::lock::{FolderLock, TIME_TO_DIE};
 use crate::state::{NodeDir, PEERS, STATE, StateDir};
-use crate::{allocation, end, inputs, machine, output, termination};
+use crate::{inputs, output};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &'static Job, step: &Step, hook: PlatformHook) -> Result<()> {

@@ -13,7 +13,6 @@
 //! task that gives up may only have been cut off. The example script goes by that, and so does the step's next command.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -22,11 +21,12 @@ use thresh_files::{Mark, MarkedFolder, NodeFiles};
 
 use super::peer_list::{Failure, Findings, PeerList, Registration};
 use crate::args::NOWHERE;
-use crate::exit::{self, TRY_AGAIN, Transient};
-use crate::slurm_step::Step;
+use crate::host::slurm_step::Step;
+use crate::process::exit;
+use crate::process::exit::{TRY_AGAIN, Transient};
+use crate::state::meetings::{FOLDER_PREFIX, folders_in};
 use crate::state::{StateDir, read_json};
 
-const FOLDER_PREFIX: &str = "rendezvous-";
 const PEER_LIST: &str = "peer-list";
 const FINDINGS_PREFIX: &str = "findings-";
 const PROPOSAL_PREFIX: &str = "proposal-";
@@ -34,18 +34,6 @@ const PROPOSAL_PREFIX: &str = "proposal-";
 const LONGEST_GAP: Duration = Duration::from_secs(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-
-/// Whether tasks have met in this folder, and have not seen their job end.
-pub fn has_met_in(shared: &std::path::Path) -> bool {
-    folders_in(shared).next().is_some()
-}
-
-fn folders_in(shared: &std::path::Path) -> impl Iterator<Item = MarkedFolder> {
-    let entries = fs::read_dir(shared).into_iter().flatten().flatten();
-    entries
-        .filter(|it| it.file_name().to_string_lossy().starts_with(FOLDER_PREFIX))
-        .map(|it| MarkedFolder::at(it.path()))
-}
 
 /// Another step whose tasks have met in the same OUT, or are meeting there.
 pub struct Rival {
@@ -297,6 +285,6 @@ mod tests {
         [PEER_LIST, "proposal-0", "0@host:1@host@null"].iter().for_each(|name| earlier.write(name, b"").unwrap());
         folders_in(shared.path()).for_each(|it| remove(&it));
         assert_eq!((saved.mark().unwrap(), saved.list().unwrap().len()), (Some(mark), 2));
-        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+        assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::last_step::TIME_TO_LEAVE;
-use crate::lock::TIME_TO_DIE;
 use crate::record::Found;
+use crate::state::lock::TIME_TO_DIE;
 use crate::state::{NodeDir, StateDir};
 
 /// Gives the state folder in which this task is to resume a job that has its folders in `first`.

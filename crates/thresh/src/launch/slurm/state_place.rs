@@ -12,10 +12,10 @@ use thresh_files::Mount;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Job;
+use crate::host::slurm_step::Step;
 use crate::inputs::is_gone;
-use crate::patience::Patience;
-use crate::record::{Cleanup, Found, Identity, Launcher, Scope, Stage};
-use crate::slurm_step::Step;
+use crate::process::patience::Patience;
+use crate::record::{Cleanup, Found, Identity, Launcher, Milestone, Scope};
 use crate::state::{StateDir, unless_hung};
 
 /// The system's folder for temporary files that are meant to outlast a restart.
@@ -43,7 +43,7 @@ pub fn choose(
             return private_folder(&scratch);
         }
         // An earlier release has saved all jobs in the scratch space. So that is done without only if OUT has the whole job.
-        let is_needed = move |it: &Found| lacks_files || it.has_stream() || it.record.stage == Stage::Kept;
+        let is_needed = move |it: &Found| lacks_files || it.has_stream() || it.record.milestone == Milestone::Kept;
         let is_partly_elsewhere = |it: &Found| {
             identity.concerns(&it.record)
                 && it.disks.is_some()

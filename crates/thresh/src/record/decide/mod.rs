@@ -18,9 +18,9 @@ use std::collections::BTreeSet;
 
 use thresh_cluster::{Declared, Source, SourceKind};
 
-use super::results::Receipt;
-use super::{Found, Identity, Launcher, Stage};
+use super::{Found, Identity, Launcher, Milestone};
 use crate::inputs::{are_same, have_same_names};
+use crate::output::receipt::Receipt;
 
 /// What a command asks for.
 pub struct Command {
@@ -90,7 +90,7 @@ pub fn meant<'a>(command: &Command, jobs: &'a [Found]) -> Option<&'a Found> {
         // Nodes that were killed as their job ended finish that together, and need their manifests for it.
         // `--force` begins anew instead, unless it would then wait for a client that has had all of its reads acknowledged.
         let may_finish = !command.force || command.has_streams && record.taken_up_by == Some(identity.command);
-        let is_left = record.stage != Stage::Spent || !is_local && may_finish && !job.manifests.is_empty();
+        let is_left = record.milestone != Milestone::Spent || !is_local && may_finish && !job.manifests.is_empty();
         let exists = is_left && (record.launcher.home().is_none() || job.disks.is_some());
         let is_shown = command.wants_saved_reads() && record.names == identity.names && verdict == Some(true);
         let may_be_lent = verdict != Some(false) && (job.has_batches || !job.manifests.is_empty());
@@ -214,7 +214,7 @@ fn has_same_inputs(command: &Command, declared: &[Declared], job: &Found) -> boo
 fn doubt(command: &Command, inputs: &Inputs, job: &Found) -> Option<String> {
     let (record, place) = (&job.record, job.path.display());
     // The job would end at once, without waiting to see whether a client brings another sample.
-    if record.stage == Stage::Kept && command.has_streams && !command.use_saved_pipes {
+    if record.milestone == Milestone::Kept && command.has_streams && !command.use_saved_pipes {
         return Some(format!(
             "the job in {place} has finished, and its streams are closed; add --use-saved-pipes to assemble those \
              reads again, or remove the state folder to submit others"
@@ -238,7 +238,11 @@ pub fn doubt_of(command: &Command, job: &Found, name: &str) -> Option<String> {
     let is_vouched_for = command.use_saved_pipes || command.folder.is_some() || identity.name.is_some();
     let lies_in_its_result = || command.receipt_of_state.as_ref().is_some_and(|it| it.is_of(job) == Some(true));
     match command.has_results_of(job) {
-        verdict if is_same_command && record.stage != Stage::Kept && (verdict != Some(false) || !is_any_later) => None,
+        verdict
+            if is_same_command && record.milestone != Milestone::Kept && (verdict != Some(false) || !is_any_later) =>
+        {
+            None
+        }
         Some(true) => None,
         None if is_vouched_for || lies_in_its_result() => None,
         None => Some(format!(
@@ -263,7 +267,8 @@ pub fn doubt_of(command: &Command, job: &Found, name: &str) -> Option<String> {
 /// means the same reads, and clients have been told that theirs are saved.
 fn out_of_reach(command: &Command, job: &Found) -> Option<String> {
     let (identity, record, place) = (&command.identity, &job.record, job.path.display());
-    let is_current = !record.is_replaced && record.stage != Stage::Spent && record.launcher != identity.launcher;
+    let is_current =
+        !record.is_replaced && record.milestone != Milestone::Spent && record.launcher != identity.launcher;
     let has_streams = is_current && command.has_streams && job.has_stream();
     let way = match &record.launcher {
         Launcher::Srun { home } if job.disks.is_some() && job.is_at_home && has_streams => {

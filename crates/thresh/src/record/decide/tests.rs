@@ -9,7 +9,7 @@ use thresh_reads::{Lane, Stamp};
 
 use self::Verdict::{Begins, IsRefused, Resumes};
 use super::*;
-use crate::record::results::{ReadFiles, Reads};
+use crate::output::receipt::{ReadFiles, Reads};
 
 const PATH: &str = "/reads.fq";
 const DOUBT: Verdict = IsRefused("may be another sample's");
@@ -106,7 +106,7 @@ impl Case {
         manifest.sources = Arc::new(vec![Source { id, declared: declared.clone(), closed }]);
         self.declared = vec![declared];
         let mut record = self.command.identity.record(id, Some(3), self.declared.clone());
-        (record.stage, record.checksums) = (Stage::Sealed, [(id, checksum(id))].into());
+        (record.milestone, record.checksums) = (Milestone::Sealed, [(id, checksum(id))].into());
         self.jobs.iter_mut().for_each(|it| it.record.is_replaced = true);
         let (path, folders, manifests) = ("/job".into(), Vec::new(), vec![manifest]);
         self.jobs.push(Found {
@@ -153,8 +153,8 @@ const PIPE: Change = |it| {
     it.jobs.clear();
     it.add_job(input("/pipe", SourceKind::Stream));
 };
-const KEPT: Change = |it| it.job().record.stage = Stage::Kept;
-const SPENT: Change = |it| it.job().record.stage = Stage::Spent;
+const KEPT: Change = |it| it.job().record.milestone = Milestone::Kept;
+const SPENT: Change = |it| it.job().record.milestone = Milestone::Spent;
 const NO_BATCHES: Change = |it| it.job().has_batches = false;
 const NO_MANIFEST: Change = |it| it.job().manifests.clear();
 const REPLACED: Change = |it| it.job().record.is_replaced = true;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use thresh_cluster::File;
 
-use crate::patience::Patience;
+use crate::process::patience::Patience;
 
 /// It is only read. If its disk hangs for longer than any `patience`, it looks empty. Any other error is the store's to judge,
 /// since the rest of the file may hold the only copy of some batches.

@@ -17,7 +17,7 @@ use thresh_files::NodeFiles;
 
 use super::NodeDisk;
 use super::earlier_backup::EarlierBackup;
-use crate::patience::Patience;
+use crate::process::patience::Patience;
 use crate::state::NodeDir;
 
 /// The node sees the earlier batches under names that begin with this, and so after those of its first folder.

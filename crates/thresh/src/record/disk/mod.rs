@@ -1,5 +1,8 @@
 //! The folder of a running node, with its copy of the job's record.
 
+mod backup;
+mod earlier_backup;
+
 use std::io;
 use std::sync::Arc;
 
@@ -9,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use thresh_cluster::{Disk, File, Keeping, Node};
 use thresh_files::NodeFiles;
 
-use super::{Backup, Found, Identity, Membership, Record, Stage, discard};
+pub use self::backup::{Backup, warn_of_no_backup};
+use super::{Found, Identity, Membership, Milestone, Record, discard};
 use crate::state::{NodeDir, StateDir};
 
 /// Where the nodes of a command keep their state, and the record that they keep there.
@@ -33,20 +37,24 @@ impl Placement {
         folder.create(self.identity.mark())?;
         let taken_up = |mut record: Record| {
             // A copy may have missed the end at which the reads were kept.
-            record.stage = if self.record.stage == Stage::Kept { record.stage.max(Stage::Kept) } else { record.stage };
+            record.milestone = if self.record.milestone == Milestone::Kept {
+                record.milestone.max(Milestone::Kept)
+            } else {
+                record.milestone
+            };
             if self.takes_over {
                 (record.command, record.evaluated) = (self.fresh.command, self.fresh.evaluated);
                 record.slurm_job.clone_from(&self.fresh.slurm_job);
             }
-            let taken_up_by = (record.stage >= Stage::Kept).then_some(self.identity.command);
+            let taken_up_by = (record.milestone >= Milestone::Kept).then_some(self.identity.command);
             Record { command: record.command.or(self.record.command), is_replaced: false, taken_up_by, ..record }
         };
         match folder.record()? {
             None => {
                 // The home only says that the job exists, and whether it is kept.
-                let stage = if node.is_some() { self.record.stage } else { Stage::Open };
+                let milestone = if node.is_some() { self.record.milestone } else { Milestone::Open };
                 let own =
-                    Record { stage, was_unread: false, copy: thresh_files::unique_number(), ..self.record.clone() };
+                    Record { milestone, was_unread: false, copy: thresh_files::unique_number(), ..self.record.clone() };
                 folder.write_record(&taken_up(own))?;
             }
             // The job can run without this, so a full disk is no reason to fail.
@@ -102,14 +110,16 @@ impl NodeDisk {
     /// Notes the checksums of the sources, if the node has them. If that fails, a later command goes by the stamps of files.
     pub fn note_seal(&self, node: &Node) {
         let Some(checksums) = node.sealed().borrow().clone() else { return };
-        let _ = self.amend(|it| (it.stage, it.checksums) = (it.stage.max(Stage::Sealed), checksums));
+        let _ = self.amend(|it| (it.milestone, it.checksums) = (it.milestone.max(Milestone::Sealed), checksums));
     }
 
     /// Makes the record say what those of other nodes do. It may have been begun on an empty disk.
     pub fn note_keeping(&self, keeping: Keeping) {
         let noted = self.amend(|record| match keeping {
             _ if keeping <= discard::keeping(record, &self.placement.identity) => {}
-            Keeping::Kept => (record.stage, record.taken_up_by) = (Stage::Kept, Some(self.placement.identity.command)),
+            Keeping::Kept => {
+                (record.milestone, record.taken_up_by) = (Milestone::Kept, Some(self.placement.identity.command))
+            }
             _ => record.command = None,
         });
         noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
@@ -120,7 +130,7 @@ impl NodeDisk {
     pub fn note_spent(&self, job: u64) -> bool {
         match Found::read(&self.folder, &self.placement.identity) {
             Ok(Some(found)) if !discard::success_frees(&found, &self.placement.identity) => return true,
-            Err(_) if self.placement.record.stage == Stage::Kept => return true,
+            Err(_) if self.placement.record.milestone == Milestone::Kept => return true,
             _ => {}
         }
         let noted = self.amend(|record| {
