@@ -23,7 +23,7 @@ So about half of this excess lies where a host talks only to its four partners. 
 | Change | Evidence | Expected on 240 hosts |
 |---|---|---|
 | [A partner that is behind](../crates/cluster/src/job/ingest/slow_partners.rs) loses its turns for replicas | The table below | 1 to 4 s |
-| Connections to partners keep [the kernel's send buffers](../crates/transport/src/send_buffer.rs) | A guess. Every connection had a 239th of 64 MB. The slowest host sent 45 MB/s over four in ingest, and 120 MB/s over all in the scatter. On 64 hosts, with four times the buffer, the last reader takes 1.4 times as long as the median one, and on 240 it takes 1.8 to 2.5 times | Unknown |
+| Connections to partners keep [the kernel's send buffers](../crates/transport/src/socket/send_buffer.rs) | A guess. Every connection had a 239th of 64 MB. The slowest host sent 45 MB/s over four in ingest, and 120 MB/s over all in the scatter. On 64 hosts, with four times the buffer, the last reader takes 1.4 times as long as the median one, and on 240 it takes 1.8 to 2.5 times | Unknown |
 | A partner with a small share gets no copies of checkpoints or parts | The host that was 2 s late had half a share. Not timed | 0 to 2 s |
 | Idle hosts take over batches in the first exchange of the piles | A host with 40% of the others' network sent 38 MB instead of 43, and the piles took 0.97 s instead of 1.01, once. It still receives its full share | 0.5 s |
 | Four buckets of marks for four threads, instead of five | Not timed | 0.2 s |

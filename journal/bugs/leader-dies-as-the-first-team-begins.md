@@ -29,7 +29,7 @@ An independent tester of the documented limits, a model, showed that what stays 
 **Tried, and undone.** A leader remembered the fresh nodes that it lost before there was a job, and began without them, taking them at their word on their inputs.
 But a lost process may have been interrupted so that its command can name more reads. A tester's job then counted 4,000 of 7,000 reads and exited with 0.
 
-**Fix, in part.** The same rule is back, in [`early_losses.rs`](../../crates/cluster/src/control/coordinator/early_losses.rs), with two conditions. A process that a signal ends tells the leader first, and is always waited for.
+**Fix, in part.** The same rule is back, in [`early_losses.rs`](../../crates/cluster/src/control/coordinator/roster/early_losses.rs), with two conditions. A process that a signal ends tells the leader first, and is always waited for.
 One that dies without a word is waited for 30 s after the last host has come, or a third of the pause limit. If it comes later with other reads, it is refused, as it is if it dies just after the job has begun.
 
 **What is still open.** The job waits if the lost host was the leader, if too few are left that ran beside it for a second, as in a job of three, or if it is resumed.

@@ -133,3 +133,8 @@ pub fn save_value<T: Serialize>(value: T, slot: Slot) -> Result<T> {
 fn encode(summary: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(summary).expect("plain data can be encoded")
 }
+
+/// A hash of plain data that is the same on every node.
+pub fn digest(value: &impl Serialize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("plain data can be encoded"))
+}

@@ -1,21 +1,24 @@
 //! The graph that one stage passes to the next, and how it is saved in a checkpoint.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
 use thresh_report::{HifiUse, Library, LongReadUse, Pairing, Round};
-use thresh_rules::measure::EarlierGraph;
+use thresh_rules::measure::{EarlierGraph, Genome};
 use thresh_rules::pairs::PairRules;
 use thresh_rules::table::DepthScale;
 use thresh_rules::warning::Warning;
-use thresh_rules::{Rules, UnitigDepths};
-use thresh_table::Tally;
+use thresh_rules::{Rules, Sampling, UnitigDepths};
+use thresh_table::{Spectra, Tally};
 
 use crate::checkpoint::{Checkpoint, Slot};
 use crate::context::Context;
-use crate::measure::MeasureMemo;
-use crate::series::Sample;
+use crate::sketch::Sketch;
 
 /// The graph of the latest round, and the figures for the report.
 pub(crate) struct Assembly {
@@ -133,3 +136,20 @@ pub(crate) fn load(team: &Team, checkpoint: Checkpoint) -> Result<Option<Assembl
     }
     Ok((found == kmers).then_some(Assembly { graph, rules, kmers, surveyed, statistics }))
 }
+
+/// What every node is told, and the encoding of what only the first needs.
+pub(crate) type Measured = ((Lengths, Option<Genome>), Vec<u8>);
+
+/// One node measures the genome while the others wait. It keeps the result here, in case the team is interrupted meanwhile.
+pub(crate) type MeasureMemo = Arc<Mutex<Option<Measured>>>;
+
+/// What is kept of the sample, for correcting the rounds and for the report.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub sampling: Sampling,
+    pub sketch: Sketch,
+    pub spectra: Spectra,
+}
+
+/// How many contigs have each length.
+pub type Lengths = BTreeMap<u64, u64>;

@@ -1,32 +1,17 @@
 //! The stages that take contigs from their first spelling to [`Sequences`], whether or not pairs have joined them.
 
 use thresh_exchange::Result;
-use thresh_graph::{Sequences, StoredContigs};
+use thresh_graph::Sequences;
 use thresh_pairs::Figures;
 use thresh_rules::pairs::PairRules;
 
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished};
 use crate::count::revise_shares;
-use crate::long_reads::{self, Outcome};
+use crate::long_reads;
 use crate::scaffolds::{self, Scaffolded};
+use crate::spelt::{Draft, Spelt};
 use crate::stage::Stage;
-
-/// This node's share of the contigs so far, with what the stages have found on the way.
-pub(crate) struct Draft<T> {
-    pub sequences: T,
-    /// This node's share of what the pairs have done, if they were used.
-    pub figures: Figures,
-    pub long_reads: Option<Outcome>,
-}
-
-/// Contigs and alternates in the lists in which they were spelt.
-pub(crate) struct Spelt {
-    pub contigs: Vec<StoredContigs>,
-    pub alternates: Vec<StoredContigs>,
-    /// Whether each contig is one unitig, so that none can hold another.
-    pub are_unitigs: bool,
-}
 
 /// Adds the stages that join spelt contigs further, and sort them. `rules` may take a step.
 pub(crate) fn to_sequences<'a>(

@@ -42,12 +42,12 @@ mod libraries;
 mod long_reads;
 mod measure;
 mod memory;
+mod paired_batches;
 mod pairs;
 mod piles;
 mod progress;
 mod reads;
 mod regroup;
-mod roles;
 mod round;
 mod sample_memo;
 mod saved_sequences;
@@ -56,6 +56,7 @@ mod scaffolds;
 mod second_genome;
 mod series;
 mod sketch;
+mod spelt;
 mod stage;
 mod trim;
 mod unpaired;
@@ -70,28 +71,28 @@ use thresh_rules::warning::Code;
 use thresh_rules::{Checked, RoundSpec};
 
 use crate::carry::Carried;
-pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role, Slot, save_value};
+pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role, Slot, digest, save_value};
+pub use crate::context::hifi_choice::are_hifi;
+pub use crate::context::roles::{RoleReads, SplitReads};
 pub use crate::context::{Context, Node, Tuning};
-use crate::contigs::Assembly;
-pub use crate::contigs::{Finished, Statistics};
+use crate::contigs::{Assembly, Sample};
+pub use crate::contigs::{Finished, Lengths, Statistics};
 pub use crate::count::{
     CountedReads, EarlyStart, HeadStart, KmerList, ReadSoFar, ServedShards, Tables, share_by_capacity,
 };
-pub use crate::hifi::{are_hifi, assemble_hifi};
-pub use crate::measure::{Lengths, lengths, measure};
+pub use crate::hifi::assemble_hifi;
+pub use crate::measure::{lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
-pub use crate::reads::{BatchStore, Lane, Reads};
+pub use crate::reads::{BatchStore, Lane, LoneBatches, Reads};
 pub use crate::regroup::RegroupedStore;
-pub use crate::roles::{RoleReads, SplitReads};
 use crate::round::Use;
 pub use crate::sample_memo::SampleMemo;
 pub use crate::saved_sequences::SavedSequences;
 pub use crate::saved_tasks::SavedTasks;
 pub use crate::series::LocalSample;
-use crate::series::Sample;
-pub use crate::stage::{Stage, digest};
+pub use crate::stage::Stage;
 pub use crate::trim::{TailCache, TrimmedReads};
 
 /// Assembles the reads. Gives this node's share of the contigs, and of the graph that they were made from. The whole team
@@ -224,7 +225,9 @@ fn run_rounds<'a>(context: &'a Context, tables: &'a Tables, rounds: &[RoundSpec]
     let mut carried = Stage::first(context, Carried::default());
     if let RoundSpec { k, piling: Some(piling), .. } = rounds[0] {
         carried = carried
-            .then("piles", (piling, k), move |_| piles::gather(context, tables, piling, k))
+            .then("piles", (piling, k), move |_| {
+                piles::gather(context, &tables.regrouped, &mut tables.marks.borrow_mut(), piling, k)
+            })
             .checkpoint(|piles, slot| carry::save_piles(context.team, piles, slot), carry::load);
     }
     for (&spec, &next) in rounds.iter().zip(&rounds[1..]) {

@@ -6,25 +6,16 @@ use thresh_exchange::Result;
 use thresh_graph::UnitigGraph;
 use thresh_long_reads::{Collector, Joined};
 use thresh_reads::Batch;
-use thresh_report::{Library, LongReadUse, UsedFor};
-use thresh_rules::library::{GivenAs, Kind};
-use thresh_rules::long_reads::Survey;
-use thresh_rules::long_reads::spelling::Figures;
+use thresh_rules::library::GivenAs;
 use thresh_rules::pairs::PairRules;
-use thresh_rules::warning::Code;
 
 use crate::context::Context;
-use crate::contigs::Statistics;
 use crate::count::revise_shares;
-use crate::drafts::{Draft, Spelt};
 use crate::progress::Phase;
+use crate::spelt::{Draft, Outcome, Spelt};
 
 /// The long reads are placed, and the gaps that they span are filled.
 const SPAN: Phase = Phase::named("span");
-
-/// What the long reads have shown and done.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Outcome(Survey, Figures);
 
 /// The bases of the long reads for each thousand of the others.
 pub(crate) fn per_mille(context: &Context) -> u64 {
@@ -54,23 +45,4 @@ pub(crate) fn join(
     context.verify_totals(&totals)?;
     let sequences = Spelt { contigs: lists, alternates, are_unitigs: false };
     Ok(Draft { sequences, figures: draft.figures, long_reads: Some(Outcome(survey, figures)) })
-}
-
-impl Outcome {
-    /// Adds the long reads to the figures, and warns if they could not be used.
-    pub fn record(self, context: &Context, statistics: &mut Statistics) {
-        let (Self(survey, figures), long) = (self, context.reads_of(GivenAs::LongReads));
-        let [reads, bases] = long.totals();
-        statistics.libraries.push(Library {
-            kind: Kind::Long,
-            used_for: if survey.verdict().is_ok() { UsedFor::Contigs } else { UsedFor::Nothing },
-            lanes: long.lanes.iter().map(|&lane| context.reads.lanes[lane].files.clone()).collect(),
-            reads,
-            bases,
-            read_lengths: vec![(bases + reads / 2) / reads],
-            inserts: None,
-        });
-        statistics.long_reads = Some(LongReadUse::new(reads, bases, &survey, figures));
-        statistics.warnings.extend(Code::UnusedLongReads.if_any(survey.verdict().err()));
-    }
 }

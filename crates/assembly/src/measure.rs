@@ -3,9 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
 use thresh_exchange::{Later, Result, Team};
@@ -16,8 +14,7 @@ use thresh_rules::{Guess, Rules};
 use thresh_table::Window;
 
 use crate::context::Context;
-use crate::contigs::Finished;
-use crate::series::Sample;
+use crate::contigs::{Finished, Lengths, MeasureMemo, Measured, Sample};
 use crate::sketch::Relatives;
 
 /// Contig lengths below this are counted in an array, and the rarer, longer ones in a map.
@@ -26,15 +23,6 @@ const COMMON_LENGTHS: usize = 1024;
 const LEAST_PLOTTED_LENGTH: usize = 200;
 /// With fewer tasks than this, some threads would be idle for much of the time.
 const TASKS_PER_THREAD: usize = 4;
-
-/// How many contigs have each length.
-pub type Lengths = BTreeMap<u64, u64>;
-
-/// What every node is told, and the encoding of what only the first needs.
-type Measured = ((Lengths, Option<Genome>), Vec<u8>);
-
-/// One node measures the genome while the others wait. It keeps the result here, in case the team is interrupted meanwhile.
-pub(crate) type MeasureMemo = Arc<Mutex<Option<Measured>>>;
 
 /// Counts the sequences of each length on all nodes, with the next reduction. The whole team must call this.
 pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Later<Lengths>> {

@@ -18,13 +18,12 @@ use thresh_rules::{Haplotypes, Options, RoundSpec, Rules};
 use thresh_table::{Locator, Place, Plan, Tally};
 
 use crate::carry::Carried;
-use crate::checkpoint::{Checkpoint, Role, Slot};
+use crate::checkpoint::{Checkpoint, Role, Slot, digest};
 use crate::context::Context;
 use crate::contigs::{Assembly, Surveyed};
 use crate::count::{Counted, Input, Table, Tables, revise_shares_after};
 use crate::measure::earlier_graph;
 use crate::progress::Phase;
-use crate::stage::digest;
 
 /// The options that the contigs of a round depend on, apart from those in its [`RoundSpec`].
 pub(crate) fn options(options: &Options) -> impl Serialize + Copy {

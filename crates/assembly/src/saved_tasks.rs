@@ -14,9 +14,8 @@ use serde::de::DeserializeOwned;
 use thresh_exchange::Result;
 use thresh_shuffle::{BucketLayout, Record, Word, all_to_all};
 
-use crate::checkpoint::{Checkpoint, Parts, Role, Slot};
+use crate::checkpoint::{Checkpoint, Parts, Role, Slot, digest};
 use crate::context::Context;
-use crate::stage::digest;
 
 /// Pieces that are being restored wait in at most so many buckets on each node.
 const MOST_BUCKETS: usize = 64;

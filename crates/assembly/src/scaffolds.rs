@@ -7,10 +7,10 @@ use thresh_rules::library::GivenAs;
 use thresh_rules::pairs::PairRules;
 
 use crate::context::Context;
-use crate::drafts::Draft;
 use crate::libraries::Libraries;
-use crate::pairs::with_batches;
+use crate::paired_batches::with_batches;
 use crate::progress::Phase;
+use crate::spelt::Draft;
 
 /// Sequences that have their scaffolds, if there are any pairs for those. The figures are now those of all nodes.
 pub(crate) struct Scaffolded<'a> {

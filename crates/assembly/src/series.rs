@@ -22,7 +22,7 @@ use thresh_table::{Spectra, Window};
 
 use crate::checkpoint::save_value;
 use crate::context::Context;
-use crate::contigs::Assembly;
+use crate::contigs::{Assembly, Sample};
 use crate::progress::Phase;
 use crate::sample_memo::{SampleMemo, Windows};
 use crate::second_genome::plain_depths;
@@ -34,14 +34,6 @@ const SAMPLE: Phase = Phase::named("sample");
 const WINDOWS_PER_BUCKET: u64 = 20_000;
 /// The windows for one bucket are sent once they take so many bytes. One alone is hardly larger than the head of its message.
 const MESSAGE_BYTES: usize = 200;
-
-/// What is kept of the sample, for correcting the rounds and for the report.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Sample {
-    pub sampling: Sampling,
-    pub sketch: Sketch,
-    spectra: Spectra,
-}
 
 /// Chooses the rounds, and gives the sample if they needed one. The whole team must call this.
 pub(crate) fn choose(context: &Context, memo: &SampleMemo) -> Result<(Series, Option<Sample>)> {

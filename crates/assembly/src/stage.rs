@@ -11,7 +11,7 @@
 use serde::Serialize;
 use thresh_exchange::{Result, Team, Urgency};
 
-use crate::checkpoint::{Checkpoint, Role, Slot};
+use crate::checkpoint::{Checkpoint, Role, Slot, digest};
 use crate::context::Context;
 
 /// No chain that [`Stage::of_chains`] runs is longer than this.
@@ -118,9 +118,4 @@ impl<'a, T: 'a> Stage<'a, T> {
     pub fn run(self) -> Result<T> {
         (self.compute)()
     }
-}
-
-/// A hash of plain data that is the same on every node.
-pub fn digest(value: &impl Serialize) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(value).expect("plain data can be encoded"))
 }

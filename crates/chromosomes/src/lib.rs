@@ -27,6 +27,7 @@ mod hic;
 mod kept;
 mod lift;
 mod page;
+mod pairs_file;
 mod relative;
 mod sections;
 mod seeds;

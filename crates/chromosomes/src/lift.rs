@@ -5,16 +5,16 @@
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
-use thresh_graph::Text;
 use thresh_rules::chromosomes::figures::Figures;
-use thresh_rules::chromosomes::pairs_file::{self, COLUMNS, FIRST_LINES, Lifted};
+use thresh_rules::chromosomes::pairs_file::{self, Lifted};
 use thresh_rules::chromosomes::picture::Picture;
-use thresh_rules::chromosomes::scaffolds::{Row, Writer};
+use thresh_rules::chromosomes::scaffolds::Row;
 use thresh_rules::chromosomes::seeds::Site;
 use thresh_shuffle::{BucketLayout, Compact, Inbox, Record, RecordList, together};
 
 use crate::genome::Genome;
 use crate::kept::Kept;
+use crate::pairs_file::PairsFile;
 use crate::relative::Relative;
 use crate::sections::Sections;
 use crate::text::{Scaffolds, tile_of};
@@ -26,13 +26,6 @@ pub(crate) struct Lift<'a> {
     rows: Vec<Kept<Vec<Row>>>,
     /// The two sites of each contact, at the home of the first.
     contacts: Inbox,
-}
-
-/// This node's range of `contacts.pairs`.
-pub(crate) struct PairsFile {
-    /// Only the first node has any of it.
-    header: Vec<Kept<Vec<u8>>>,
-    tiles: Vec<Kept<Vec<[Lifted; 2]>>>,
 }
 
 impl<'a> Lift<'a> {
@@ -124,39 +117,5 @@ impl<'a> Lift<'a> {
     fn add_up(&self, Picture { axes, cells }: Picture) -> Result<Picture> {
         let add = |one: Vec<u32>, other: Vec<u32>| one.iter().zip(other).map(|(own, more)| own + more).collect();
         Ok(Picture { axes, cells: self.team.all_reduce(cells, add)? })
-    }
-}
-
-impl PairsFile {
-    fn new(team: &Team, sizes: &Inbox, contacts: Inbox) -> Result<Self> {
-        let mut header = Vec::new();
-        sizes.buckets().drain(0, |words| {
-            Compact::<(u64, Vec<u8>)>::read_all(words).try_for_each(|Compact((first_letter, lines))| {
-                Kept::new(team, &lines).map(|lines| header.push((first_letter, lines)))
-            })
-        })?;
-        header.sort_unstable_by_key(|it| it.0);
-        let mut header = Vec::from_iter(header.into_iter().map(|it| it.1));
-        if team.rank() == 0 {
-            header.insert(0, Kept::new(team, &FIRST_LINES.to_vec())?);
-            header.push(Kept::new(team, &COLUMNS.to_vec())?);
-        }
-        let tiles = contacts.map(team, |bucket| {
-            let mut contacts = Vec::from_iter(bucket.records().map(|Compact::<[Lifted; 2]>(ends)| ends));
-            contacts.sort_unstable();
-            Kept::new(team, &contacts)
-        })?;
-        Ok(Self { header, tiles })
-    }
-
-    pub fn text<'a>(&'a self, team: &Team, writer: &'a Writer) -> Result<Text<'a>> {
-        Text::measured(team, self.header.len() + self.tiles.len(), |piece, out| {
-            match piece.checked_sub(self.header.len()) {
-                None => self.header[piece].get().map(|lines| out.extend(lines)),
-                Some(tile) => self.tiles[tile]
-                    .get()
-                    .map(|all| all.iter().for_each(|it| pairs_file::write_contact(writer, out, it))),
-            }
-        })
     }
 }

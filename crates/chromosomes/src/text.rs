@@ -15,8 +15,8 @@ use thresh_shuffle::{BucketId, BucketLayout, Compact, Inbox, Outbox, Record, Rec
 
 use crate::genome::Genome;
 use crate::kept::Kept;
-use crate::lift::PairsFile;
 use crate::page::Page;
+use crate::pairs_file::PairsFile;
 use crate::sections::Sections;
 
 const TILE_LETTERS: u64 = 1 << 20;

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::control::manifest::ManifestFile;
 use crate::control::progress::{Progress, Reporter};
-use crate::job::context::NodeContext;
+use crate::job::node_context::NodeContext;
 use crate::job::{self, Cache, EpochContext};
 use crate::protocol::Purpose;
 use crate::protocol::messages::{JobUpdate, State};

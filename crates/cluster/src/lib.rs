@@ -47,6 +47,7 @@ mod rpc;
 #[path = "../../../tests/skipping.rs"]
 mod skipping;
 mod source;
+mod spec;
 mod startup;
 mod stopwatch;
 mod store;
@@ -54,7 +55,7 @@ mod task;
 mod version;
 
 pub use client::{BATCHES_IN_FLIGHT, Client, ClientError, SavedBatch, Submission};
-pub use config::{Config, DiskRoom, FolderBeside, JobSpec, Keeping, Location, out_digest};
+pub use config::{Config, out_digest};
 pub use control::manifest::{SavedJob, reseed_manifest};
 pub use cores::CoreTimes;
 pub use duplicates::refuse_copies;
@@ -68,6 +69,7 @@ pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use provenance::{AssemblyVersion, LaneDigest, Provenance, ReadLane, digest_of_names};
 pub use source::{BEFORE_READER, FileIdentity, ShownInputs};
 pub use source::{BatchDigests, Declared, FileFacts, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes};
+pub use spec::{DiskRoom, FolderBeside, JobSpec, Keeping, Location};
 pub use startup::Startup;
 pub use store::saved_bytes;
 pub use task::{EvaluationSpec, OrderSpec, Task};

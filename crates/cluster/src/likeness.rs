@@ -40,3 +40,9 @@ impl SourceKind {
         }
     }
 }
+
+impl PartialEq for FileFacts {
+    fn eq(&self, other: &Self) -> bool {
+        self.likeness_to(other) == Likeness::Same
+    }
+}

@@ -11,7 +11,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::control::progress::Progress;
-use crate::job::context::{NodeContext, QueryIndex};
+use crate::job::context::QueryIndex;
+use crate::job::node_context::NodeContext;
 use crate::protocol::Response;
 use crate::protocol::directory::Directory;
 use crate::rpc::Caller;

@@ -6,10 +6,11 @@ use std::path::Path;
 use serde::Deserialize;
 use thresh_files::{Drafts, out, stops};
 
-use crate::config::{Config, JobSpec};
+use crate::config::Config;
 use crate::protocol::job_state::{JobKey, JobManifest, Outcome, Success};
 use crate::provenance::Provenance;
 use crate::source::hash_of;
+use crate::spec::JobSpec;
 use crate::task::Task;
 
 /// The bits of an assembly's id that stand for the closings of its streams, and for the command of an evaluation.

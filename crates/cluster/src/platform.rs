@@ -20,9 +20,9 @@ use thresh_reads::{Stamp, Stamper};
 use thresh_transport::{Endpoint, Stream};
 use tokio::runtime::Handle;
 
-use crate::config::host_part;
 use crate::cores::CoreTimes;
 use crate::protocol::messages::Phase;
+use crate::spec::host_part;
 
 /// A file is written back in pieces that take about this long, within these bounds on their size.
 const PIECE_TIME: Duration = Duration::from_secs(1);

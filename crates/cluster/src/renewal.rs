@@ -7,7 +7,7 @@ use futures_util::future::BoxFuture;
 use thresh_exchange::{Dialler, KernelView, Request, Wire};
 use thresh_transport::{Stream, TcpWatch};
 
-use crate::job::context::NodeContext;
+use crate::job::node_context::NodeContext;
 use crate::protocol::Purpose;
 
 /// Dials the members of the team of one epoch.

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use thresh_files::Whereabouts;
 use thresh_reads::{BatchBuilder, Input, InputError, Lane, Stamp, Stamper, for_each_record_digest};
 
-use crate::likeness::Likeness;
 use crate::pairing::{Mates, Pairing};
 
 /// FASTQ text is typically this many times the size of its compressed file.
@@ -122,12 +121,6 @@ pub struct FileFacts {
     /// See [`Input::container_bases`].
     #[serde(default)]
     pub(crate) container_bases: u64,
-}
-
-impl PartialEq for FileFacts {
-    fn eq(&self, other: &Self) -> bool {
-        self.likeness_to(other) == Likeness::Same
-    }
 }
 
 /// The size of a file's text as a node guesses it, without reading any.

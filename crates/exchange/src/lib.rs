@@ -62,6 +62,7 @@ mod switch;
 mod team;
 mod termination;
 mod transit;
+mod watchman;
 mod writer;
 
 pub use backlog::{Backlog, Grant, Inputs, Plea, Task};
@@ -75,7 +76,8 @@ pub use shares::{Capacity, Shares};
 pub use sink::{Message, Sink};
 pub use steps::Step;
 pub use sums::Sums;
-pub use team::{Answer, Broker, Crew, Interrupter, Later, Leisure, Post, SharedTasks, TaskKind, Team, Urgency, Volume};
+pub use switch::Interrupter;
+pub use team::{Answer, Broker, Crew, Later, Leisure, Post, SharedTasks, TaskKind, Team, Urgency, Volume};
 pub use transit::Inflow;
 
 use tokio::io::{AsyncRead, AsyncWrite};

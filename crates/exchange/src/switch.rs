@@ -350,3 +350,13 @@ impl Switch {
         });
     }
 }
+
+/// Stops a team from outside its program.
+pub struct Interrupter(pub(crate) Arc<Switch>);
+
+impl Interrupter {
+    /// Makes the program's present or next call fail.
+    pub fn interrupt(&self, cause: Interrupted) {
+        self.0.interrupt(cause);
+    }
+}

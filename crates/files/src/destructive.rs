@@ -9,7 +9,8 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use crate::folder::{Folder, inode_of};
+use crate::folder::Folder;
+use crate::status::inode_of;
 
 /// Deletes a file. One that is already gone is no error, since several nodes may clean the same folder.
 pub(crate) fn remove_file(folder: &Folder, name: &str) -> io::Result<()> {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{Inode, inode_of};
+use crate::status::{Inode, inode_of};
 
 /// It is never locked during a call to a disk, which may hang.
 static SEEN: Mutex<Vec<Seen>> = Mutex::new(Vec::new());

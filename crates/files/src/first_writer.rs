@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::folder::{Folder, PRIVATE};
+use crate::folder::Folder;
 use crate::state::REMEDY;
+use crate::status::PRIVATE;
 use crate::{DRAFT_PREFIX, destructive, name};
 
 /// What filesystems without hard links answer.

@@ -19,28 +19,14 @@ use std::time::Duration;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
 
+use crate::status::{OTHERS_ENTER, OTHERS_WRITE, PRIVATE, READABLE, ROOT, inode_of};
 use crate::{first_names, unique_number};
 
-/// The mode of a result. The umask decides who may read it, but it cannot let others write.
-pub(crate) const READABLE: u32 = 0o644;
-/// The mode of a file of the state.
-pub(crate) const PRIVATE: u32 = 0o600;
-
-pub(crate) const OTHERS_WRITE: u32 = 0o022;
-const OTHERS_ENTER: u32 = 0o011;
-pub(crate) const ROOT: u32 = 0;
 /// Every task of a job may replace one file. The pauses between so many tries to use it add up to half a minute.
 const MOST_REPLACEMENTS: u64 = 350;
 
 /// Is called whenever a file is about to be reached, and while a large one is read.
 pub(crate) type Pulse = Arc<dyn Fn() + Send + Sync>;
-
-/// The numbers of a device and of a file on it.
-pub(crate) type Inode = (u64, u64);
-
-pub(crate) fn inode_of(found: &Metadata) -> Inode {
-    (found.dev(), found.ino())
-}
 
 pub(crate) struct Folder {
     file: File,
@@ -86,7 +72,7 @@ impl Folder {
             place.push("..");
             let below = std::mem::replace(&mut found, place.metadata()?);
             if inode_of(&below) == inode_of(&found) {
-                return Ok(!crate::Mount::at(&self.locate(".")).is_some_and(|it| it.admits_one_user()));
+                return Ok(!crate::Mount::of(&self.file).is_some_and(|it| it.admits_one_user()));
             }
             is_closed = crate::rights::admits_only_this_user(&place)?;
         }

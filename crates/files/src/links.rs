@@ -18,9 +18,11 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use crate::first_names;
-use crate::folder::{Folder, OTHERS_WRITE, ROOT, inode_of};
+use crate::folder::Folder;
+use crate::mount::Mount;
 use crate::privacy::{Audience, audience_of_result, may_be_renamed_unread};
 use crate::rights::{self, Right};
+use crate::status::{OTHERS_WRITE, ROOT, inode_of};
 
 /// The most symbolic links that are followed for one path. Linux has the same limit.
 pub(crate) const MOST_LINKS: usize = 40;
@@ -54,6 +56,13 @@ impl Folder {
     pub fn of_file(path: &Path) -> io::Result<(Self, String)> {
         let (place, ..) = walk(path, Aim::Writing)?;
         Ok((place.parent()?, crate::folder::split(&place.path())?.1))
+    }
+}
+
+impl Mount {
+    /// The one that this file or folder is on, if the system says.
+    pub fn at(path: &Path) -> Option<Self> {
+        Self::of(&open_input(path).ok()?)
     }
 }
 

@@ -11,9 +11,10 @@ use std::path::Path;
 
 use rustix::process::geteuid;
 
-use crate::folder::{Folder, ROOT};
+use crate::folder::Folder;
 use crate::links::could_be_read_by;
 use crate::rights::User;
+use crate::status::ROOT;
 
 const OTHERS_READ: u32 = 0o044;
 

@@ -9,7 +9,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::folder::{Folder, PRIVATE};
+use crate::folder::Folder;
+use crate::status::PRIVATE;
 use crate::{destructive, name};
 
 const LOCK_PREFIX: &str = ".thresh-lock-";

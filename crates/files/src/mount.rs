@@ -1,13 +1,13 @@
 //! Says what kind of filesystem a file is on, and where that is.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use parking_lot::Mutex;
 
-use crate::{open_input, read_text};
+use crate::status::read_proc;
 
 /// The filesystems that lie on a machine's own disks or in its memory.
 const LOCAL_KINDS: [&str; 9] = ["btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"];
@@ -27,11 +27,9 @@ pub struct Mount {
 }
 
 impl Mount {
-    /// The one that this file or folder is on, if the system says.
-    pub fn at(path: &Path) -> Option<Self> {
+    pub(crate) fn of(file: &File) -> Option<Self> {
         static KNOWN: Mutex<BTreeMap<(u64, String), Mount>> = Mutex::new(BTreeMap::new());
-        let file = open_input(path).ok()?;
-        let about_file = read_text(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
+        let about_file = read_proc(&format!("self/fdinfo/{}", file.as_raw_fd()))?;
         let id = about_file.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
         let key = (file.metadata().ok()?.dev(), id.to_owned());
         let known = KNOWN.lock().get(&key).cloned();
@@ -39,7 +37,7 @@ impl Mount {
     }
 
     fn look_up(id: &str, device: u64) -> Option<Self> {
-        let mounts = read_text("/proc/self/mountinfo").ok()?;
+        let mounts = read_proc("self/mountinfo")?;
         Self::parse(mounts.lines().find(|line| line.split(' ').next() == Some(id))?, device)
     }
 
@@ -75,7 +73,7 @@ impl Mount {
         if self.source.contains(":/") || KINDS_WITH_COMMON_SOURCE.contains(&&*self.kind) {
             return Some(self.source.clone());
         }
-        Some(format!("{} {}", self.device, read_text("/proc/sys/kernel/random/boot_id").ok()?))
+        Some(format!("{} {}", self.device, read_proc("sys/kernel/random/boot_id")?))
     }
 }
 

@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{Inode, OTHERS_WRITE, READABLE, ROOT, inode_of};
 use crate::results::{ALTERNATES, CONTIGS, GRAPH, KMER_RECORDS, MATRIX, RECEIPT, SCAFFOLDS};
 use crate::rights::{Right, group_has, is_unmapped_user, open_name};
+use crate::status::{Inode, OTHERS_WRITE, READABLE, ROOT, inode_of, read_proc};
 
 const STICKY: u32 = 0o1000;
 
@@ -76,7 +76,7 @@ impl Audience {
 /// Who may see what is made of a file, if that is an earlier result which was closed. That shows in a mode that the umask does not explain.
 pub(crate) fn audience_of_result(found: &Metadata, path: &Path) -> Option<Audience> {
     static USUAL_MODE: LazyLock<u32> = LazyLock::new(|| {
-        let status = crate::read_text("/proc/self/status").unwrap_or_default();
+        let status = read_proc("self/status").unwrap_or_default();
         let umask = status.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("Umask:")?.trim(), 8).ok());
         READABLE & !umask.unwrap_or(0)
     });

@@ -10,6 +10,7 @@
 //! fresh name there, so none replaces another, and a name that has been listed still means the same file.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 
 use crate::folder::Folder;
 use crate::receipt::{REMEDY, Receipt};
@@ -230,4 +231,12 @@ fn clear(out: &Folder, writer: Writer) -> io::Result<()> {
         }
     }
     Err(obstacle)
+}
+
+/// Gives `None` if there is no such folder.
+pub(crate) fn open(out: &Path) -> io::Result<Option<Folder>> {
+    match Folder::named(out) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
+    }
 }

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::folder::{Folder, PRIVATE};
+use crate::folder::Folder;
 use crate::lock::{Lock, is_lock};
 use crate::state::{REMEDY, note_draft};
+use crate::status::PRIVATE;
 use crate::{DRAFT_PREFIX, destructive, name};
 
 const FILE_MARK: &str = ".thresh-made-";

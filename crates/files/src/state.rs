@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 
-use crate::folder::{Folder, PRIVATE, split};
+use crate::folder::{Folder, split};
 use crate::private::{is_draft, is_gone};
+use crate::status::PRIVATE;
 use crate::{DRAFT_PREFIX, destructive, name};
 
 const JOB_MARK: &str = ".thresh-job-";

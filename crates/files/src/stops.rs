@@ -7,8 +7,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use crate::folder::Folder;
-use crate::out::open;
-use crate::private::is_gone;
+use crate::private::{is_gone, open};
 use crate::receipt::REMEDY;
 use crate::state::write_note;
 use crate::{destructive, name};

@@ -18,9 +18,11 @@ use serde_json::Value;
 
 use crate::drafts::Drafts;
 use crate::folder::Folder;
-use crate::out::{Look, ensure_no_clash_in, ensure_no_foreign_parts, ensure_replaceable_in, open};
-use crate::private::{self, FINAL_RECEIPT, FIRST_RECEIPT, Private, SWAP, Writer, draft_name, is_gone, remove_drafts};
+use crate::private::{
+    self, FINAL_RECEIPT, FIRST_RECEIPT, Private, SWAP, Writer, draft_name, is_gone, open, remove_drafts,
+};
 use crate::receipt::{Entry, REMEDY, Receipt};
+use crate::replacing::{Look, ensure_no_clash_in, ensure_no_foreign_parts, ensure_replaceable_in};
 use crate::results::{
     GIVEN_UP_PREFIX, PART_PREFIX, RECEIPT, SLIP_PREFIX, id_of_part, id_of_serving_mark, id_of_slip, is_last,
     serving_mark,

@@ -58,7 +58,7 @@ pub(crate) fn place(team: &Team, contigs: &Contigs, reads: &ReadLists, found: &F
     let (surveys, placements) = all_to_all(team, names.layout(team, 2 * words), chained, |chained, outbox| {
         let (mut survey, mut all) = (Survey::default(), Vec::new());
         chained.for_each(|read, chains| {
-            let placements = placing::place(read, chains, &of_chains);
+            let placements = placing::place(read, chains, of_chains.survival());
             survey.read_bases += read.len as u64;
             survey.add_placements(&placements);
             all.extend(placements);

@@ -1,10 +1,10 @@
 //! The counts by which each stage shows that what went in has come out.
 
+use std::ops::Add;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
-
-use crate::layout::Figures;
 
 /// One quantity, as it went into a step and as it came out. Over all nodes, the two must be equal.
 #[derive(Default)]
@@ -104,5 +104,37 @@ impl Totals {
         let (sums, figures) = work().and_then(|()| later.get(team))?;
         let totals = named.iter().zip(sums.as_chunks().0);
         Ok((totals.map(|(&(what, _), &[expected, found])| Total { what, expected, found }).collect(), figures))
+    }
+}
+
+/// What became of the unitigs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Figures {
+    /// The unitigs whose ends were extended.
+    pub anchors: u64,
+    /// The anchors that were set aside as repeats.
+    pub repeats: u64,
+    /// The anchors of the chains that are the other allele.
+    pub alleles: u64,
+    /// The ends that were joined. There are two for each join.
+    pub joined_ends: u64,
+    /// The checksum of the unitigs in the graph.
+    pub in_graph: u64,
+    /// The checksum of the unitigs that were read back from the contigs or left out. It must equal `in_graph`.
+    pub accounted_for: u64,
+}
+
+impl Add for Figures {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            anchors: self.anchors + other.anchors,
+            repeats: self.repeats + other.repeats,
+            alleles: self.alleles + other.alleles,
+            joined_ends: self.joined_ends + other.joined_ends,
+            in_graph: self.in_graph.wrapping_add(other.in_graph),
+            accounted_for: self.accounted_for.wrapping_add(other.accounted_for),
+        }
     }
 }

@@ -27,7 +27,6 @@ mod buckets;
 mod cache;
 mod cell;
 mod file;
-mod groups;
 mod heap;
 mod ledger;
 mod narrow;

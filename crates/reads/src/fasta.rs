@@ -11,13 +11,10 @@ use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::compression::Decompressed;
 use crate::error::{Cause, InputError};
-use crate::fasta_slice::{Begun, Seams};
 use crate::parse::{Format, Parser};
+use crate::seams::{Begun, OVERLAP, Seams};
 use crate::spelling::Spelling;
 use crate::window::{WINDOW_BYTES, Window};
-
-/// A batch repeats at most this many letters. Every k-mer is then whole in some batch.
-pub(crate) const OVERLAP: usize = thresh_dna::GREATEST_K - 1;
 
 /// Says which sequences the reads of a batch are pieces of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,14 +6,13 @@
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
-
 use crate::batch::Batch;
 use crate::compression::{Codec, Decompressed};
 use crate::error::{Cause, InputError};
-use crate::fasta::{Labels, OVERLAP, for_each_batch_of};
+use crate::fasta::{Labels, for_each_batch_of};
 use crate::object::{InOrder, Object};
 use crate::parse::{Format, Parser};
+use crate::seams::{Begun, Ends, Seams};
 use crate::window::{WINDOW_BYTES, Window};
 
 /// A file is cut at the start of a line, or after so many letters, which no header has in a row.
@@ -29,58 +28,6 @@ pub struct FastaSlice {
     pub count: u64,
     /// Whether it begins an assembly. Any other may begin within a sequence.
     pub is_first: bool,
-}
-
-/// A sequence, as far as it has been read.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Begun {
-    pub name: String,
-    pub letters: u64,
-    /// Those that the next batch repeats.
-    pub last: Vec<u8>,
-}
-
-impl Begun {
-    fn extend(&mut self, letters: u64, last: &[u8]) {
-        self.letters += letters;
-        self.last.extend(&last[last.len().saturating_sub(OVERLAP)..]);
-        self.last.drain(..self.last.len().saturating_sub(OVERLAP));
-    }
-}
-
-/// What the neighbours of a slice need to know of it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Ends {
-    /// The letters before its first header.
-    leading: Begun,
-    /// The sequence of its last header.
-    last: Option<Begun>,
-}
-
-/// How a slice meets its neighbours.
-#[derive(Clone, Debug, Default)]
-pub struct Seams {
-    /// The sequence that it continues.
-    pub(crate) before: Option<Begun>,
-    /// Whether a later slice continues its last one.
-    pub(crate) is_cut: bool,
-}
-
-impl Seams {
-    /// Takes all slices of an assembly in order.
-    pub fn of_all(slices: &[Ends]) -> Vec<Self> {
-        let (mut all, mut open, mut opener) = (vec![Self::default(); slices.len()], Begun::default(), 0);
-        for (number, Ends { leading, last }) in slices.iter().enumerate() {
-            if leading.letters > 0 {
-                (all[opener].is_cut, all[number].before, opener) = (true, Some(open.clone()), number);
-                open.extend(leading.letters, &leading.last);
-            }
-            if let Some(last) = last {
-                (open, opener) = (last.clone(), number);
-            }
-        }
-        all
-    }
 }
 
 impl FastaSlice {
@@ -178,6 +125,7 @@ impl FastaSlice {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::seams::OVERLAP;
 
     /// The sequences that some batches spell, once the labels of each are seen to fit those before.
     fn sequences(batches: &[(Labels, Batch)]) -> Vec<(String, Vec<u8>)> {

@@ -10,8 +10,6 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use crate::writers::{entries, writers_of, writes_to};
-
 /// The writers are looked at whenever so much has been read. They cannot be further ahead than their pipes hold.
 const BYTES_PER_LOOK: usize = 4 << 20;
 /// Reading waits no longer for the look at the files, since any of those may be on a filesystem that hangs.
@@ -106,4 +104,21 @@ fn may_be_reads(head: &[u8]) -> bool {
     let has_bases = head.split(|it| b"\t\r\n".contains(it)).any(are_bases);
     let is_marked = [&b"@"[..], b">", b"-----BEGIN"].iter().any(|it| head.trim_ascii_start().starts_with(it));
     !is_program && (is_binary || has_bases || is_marked)
+}
+
+pub(crate) fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten()
+}
+
+pub(crate) fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {
+    let pids = entries("/proc".as_ref()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.filter(move |&pid| writes_to(pid, pipe))
+}
+
+/// The links are not followed, since another file of the process may be on a filesystem that hangs. Each has the mode in which it is open.
+pub(crate) fn writes_to(pid: i32, target: &Path) -> bool {
+    entries(format!("/proc/{pid}/fd").as_ref()).any(|link| {
+        fs::read_link(link.path()).is_ok_and(|it| it == target)
+            && link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
+    })
 }

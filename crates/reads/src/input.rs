@@ -19,7 +19,7 @@ use crate::builder::BatchBuilder;
 use crate::compression::{COMPRESSED_BUFFER_BYTES, Codec, Decompressed, ensure_may_be_empty};
 use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, Damage, InputError};
-use crate::frames::{FrameSize, xz};
+use crate::frames::{FrameSize, Framing, xz};
 use crate::object::{InOrder, Object};
 use crate::parse::{Format, Limit, Parser};
 use crate::read_ahead::{Mates, ReadAhead};
@@ -184,7 +184,17 @@ impl Input {
 
     /// See [`FrameSize::of`]. The first call may read some megabytes.
     pub(crate) fn frame_size(&self) -> Option<FrameSize> {
-        *self.frame_size.get_or_init(|| FrameSize::of(self))
+        *self.frame_size.get_or_init(|| FrameSize::of(&self.object, self.framing()?))
+    }
+
+    pub(crate) fn framing(&self) -> Option<Framing<'_>> {
+        match self.codec {
+            _ if self.long_window_bytes > 0 => None,
+            Codec::Bzip2 => Some(Framing::Bzip2),
+            Codec::Xz => self.xz_index().map(Framing::Xz),
+            Codec::Zstd => Some(Framing::Zstd),
+            Codec::Plain | Codec::Gzip => None,
+        }
     }
 
     pub(crate) fn xz_index(&self) -> Option<&xz::Index> {

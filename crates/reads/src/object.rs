@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::hung::{ensure_not_hung, metadata_of};
 use crate::prefetch;
-use crate::stamp::Stamp;
+use crate::remote::Remote;
+use crate::stamp::{Stamp, await_next_tick};
 use crate::url::{self, AtUrl};
 
 /// What is at a path, as far as that can be told without opening it.
@@ -34,6 +35,19 @@ pub fn look_at(path: &Path) -> io::Result<Sighting> {
     metadata_of(path).map(|it| Sighting { is_object: it.is_file(), device_and_inode: (it.dev(), it.ino()) })
 }
 
+impl Stamp {
+    /// Looks at the file that a path leads to now.
+    pub fn of(path: &Path) -> io::Result<Self> {
+        if let Some(name) = url_in(path)? {
+            return url::stamp_of(name);
+        }
+        let cached = metadata_of(path)?;
+        // NFS asks its server only when a file is opened. Opening a pipe would disturb its writer.
+        let opened = cached.is_file().then(|| thresh_files::open_to_read(path).ok()).flatten();
+        opened.map_or(Ok(cached), |file| file.metadata()).inspect(await_next_tick).map(Self::from_metadata)
+    }
+}
+
 /// The path as text, if it is a URL.
 pub(crate) fn url_in(path: &Path) -> io::Result<Option<&str>> {
     path.to_str().filter(|it| url::is_url(it)).map(|name| ensure_not_hung(path).map(|()| name)).transpose()
@@ -50,18 +64,6 @@ pub(crate) fn open_in_order<R: Read + Send + 'static>(
     open_here: impl FnOnce(&Path) -> io::Result<R>,
 ) -> io::Result<Box<dyn Read + Send>> {
     Ok(if url::is_url(path) { Box::new(InOrder::new(Object::open(path)?)) } else { Box::new(open_here(path)?) })
-}
-
-/// The bytes of one version of an object that is not on this host. A read fails rather than give those of another version.
-pub trait Remote: std::fmt::Debug + Send + Sync {
-    /// The number of its bytes.
-    fn size(&self) -> u64;
-    /// Reads some bytes, and none only at its end.
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
-    /// Says that this thread is about to read a range in order, and perhaps a little more. The range may go beyond its end.
-    fn announce(&self, _range: Range<u64>) {}
-    /// Starts to fetch such a range, which some thread will announce soon.
-    fn prefetch(&self, _range: Range<u64>) {}
 }
 
 /// An open regular file, or a [`Remote`] one. Any number of threads may read it at once.

@@ -31,17 +31,6 @@ impl Stamp {
     /// Stands for no version of any file.
     pub const UNKNOWN: Self = Self(u64::MAX);
 
-    /// Looks at the file that a path leads to now.
-    pub fn of(path: &Path) -> io::Result<Self> {
-        if let Some(name) = crate::object::url_in(path)? {
-            return crate::url::stamp_of(name);
-        }
-        let cached = crate::hung::metadata_of(path)?;
-        // NFS asks its server only when a file is opened. Opening a pipe would disturb its writer.
-        let opened = cached.is_file().then(|| thresh_files::open_to_read(path).ok()).flatten();
-        opened.map_or(Ok(cached), |file| file.metadata()).inspect(await_next_tick).map(Self::from_metadata)
-    }
-
     /// Whether this file could be edited and keep its stamp, since its filesystem has no time of change.
     pub fn may_hide_edit(path: &Path) -> bool {
         let has_one_time =
@@ -68,7 +57,7 @@ impl Stamp {
 }
 
 /// Where times are coarse, a second write within one tick leaves them as they are. So nothing is read before that is over.
-fn await_next_tick(file: &Metadata) {
+pub(crate) fn await_next_tick(file: &Metadata) {
     let end = SystemTime::UNIX_EPOCH + Duration::from_secs(u64::from(file.ctime() as u32)) + LONGEST_TICK;
     let left = end.duration_since(SystemTime::now()).ok().filter(|&it| it <= 2 * LONGEST_TICK);
     left.filter(|_| file.is_file() && file.ctime_nsec() == 0).into_iter().for_each(std::thread::sleep);

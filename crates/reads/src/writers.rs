@@ -7,15 +7,13 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
 use std::process::ExitStatus;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
-use crate::feeders::Feeders;
+use crate::feeders::{Feeders, writers_of};
 use crate::shell::Script;
 
 /// A program may close its output, and then take seconds to exit. One that runs for longer than this has closed it on purpose.
@@ -123,23 +121,6 @@ impl Writer {
 /// A process's descriptor becomes readable when it ends.
 fn await_readable(descriptor: impl AsFd, limit: Option<&Timespec>) {
     let _ = rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], limit));
-}
-
-pub(crate) fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
-    fs::read_dir(folder).into_iter().flatten().flatten()
-}
-
-pub(crate) fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {
-    let pids = entries("/proc".as_ref()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    pids.filter(move |&pid| writes_to(pid, pipe))
-}
-
-/// The links are not followed, since another file of the process may be on a filesystem that hangs. Each has the mode in which it is open.
-pub(crate) fn writes_to(pid: i32, target: &Path) -> bool {
-    entries(format!("/proc/{pid}/fd").as_ref()).any(|link| {
-        fs::read_link(link.path()).is_ok_and(|it| it == target)
-            && link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
-    })
 }
 
 /// A process, its parent, and so on.

@@ -13,10 +13,8 @@ use thresh_rules::format::spectrum_tsv;
 use thresh_rules::trusted::{LEAST_TRUSTED_COUNT, error_millionths, is_balanced, least_trusted_count};
 
 use crate::counts::rarer_strand;
+use crate::reads::Record;
 use crate::trim::reverse_complement;
-
-/// The name and the letters of a sequence.
-pub type Record = (String, Vec<u8>);
 
 /// What every correct evaluation of the same assemblies by the same reads produces.
 #[derive(Clone, Debug, PartialEq)]

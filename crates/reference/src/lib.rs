@@ -39,13 +39,13 @@ use thresh_rules::pairs::Unusable;
 use thresh_rules::{Carrying, Check, Options, ReadFacts, RoundSpec, Rules, Series, UnitigDepths};
 
 pub use crate::contigs::{Contig, Sequences};
-pub use crate::evaluation::{Evaluation, Record, evaluate, records};
+pub use crate::evaluation::{Evaluation, evaluate, records};
 pub use crate::gfa::gfa;
 pub use crate::graph::{Links, UnitigGraph};
 pub use crate::junctions::End;
 pub use crate::output::{Assembly, Round};
 pub use crate::piles::marks;
-pub use crate::reads::Reads;
+pub use crate::reads::{Given, Reads, Record};
 use crate::round::Outcome;
 pub use crate::trim::{trim, trim_mate_pairs};
 pub use crate::unitig::Unitig;

@@ -177,7 +177,7 @@ fn place(
     chained.iter().for_each(|(_, chains)| survey.add_chains(chains));
     let mut placements = vec![Vec::new(); contigs.len()];
     for (read, chains) in &chained {
-        let found = placing::place(*read, chains, &survey);
+        let found = placing::place(*read, chains, survey.survival());
         survey.read_bases += read.len as u64;
         survey.add_placements(&found);
         found.into_iter().for_each(|it| placements[it.entry.unitig() as usize].push(it));

@@ -14,8 +14,6 @@ use thresh_rules::long_reads::LongReads;
 use thresh_rules::long_reads::placing::LONGEST_READ;
 use thresh_rules::{Options, hifi};
 
-use crate::chromosomes::Given;
-
 /// The size of a batch. It is one thread's task, and the thread holds all of its k-mers at once.
 const BATCH_BASES: usize = 1 << 20;
 
@@ -234,4 +232,18 @@ fn batches_of(lane: &ReadFiles) -> Result<Vec<Batch>, InputError> {
     };
     lane.for_each_batch(2 * BATCH_BASES as u64, rayon::current_num_threads(), || true, keep)?;
     Ok(batches.into_inner())
+}
+
+/// The name and the letters of a sequence.
+pub type Record = (String, Vec<u8>);
+
+/// What orders the contigs.
+#[derive(Clone, Default)]
+pub struct Given {
+    /// The batches of each library of Hi-C.
+    pub libraries: Vec<Vec<Batch>>,
+    /// The genome of a relative.
+    pub relative: Option<Vec<Record>>,
+    /// Whether the contacts are written.
+    pub writes_contacts: bool,
 }

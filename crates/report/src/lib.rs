@@ -6,12 +6,14 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod assembly_cards;
+mod assembly_details;
 mod assembly_plots;
 mod assess;
 mod chart;
 mod chromosomes;
 mod estimate;
 mod evaluation;
+mod frame;
 mod hifi;
 mod html;
 mod job;
@@ -34,7 +36,8 @@ use std::path::Path;
 
 pub use chromosomes::{Chromosomes, HiCLibrary, Relative, Scaffolding};
 pub use estimate::Estimate;
-pub use evaluation::{Discrepancies, EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
+pub use evaluation::{Discrepancies, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
+pub use frame::EVALUATION_FILES;
 pub use hifi::HifiUse;
 pub use job::{ConnectionEvent, Fault, Job, NodeLoad, PhaseTime};
 pub use libraries::{Library, LibraryInserts, MatePairs, UsedFor};

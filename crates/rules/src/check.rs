@@ -14,15 +14,13 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
 use crate::depths::{Depths, LEAST_PEAK, MOST_COPIES};
-use crate::second_genome::guess_without;
+use crate::second_genome::{LEAST_LONG_KMERS, guess_without};
 use crate::{Coverage, Options, ReadFacts};
 
 /// Two depths that differ by this factor are of different peaks.
 const LEAST_RATIO_OF_PEAKS: f64 = 1.4;
 /// A size moves a guess that lies between two peaks, unless it is off by less than this factor.
 const LEAST_RATIO_TO_MOVE: f64 = 1.2;
-/// Similar copies seldom leave a unitig of so many k-mers uncut.
-pub(crate) const LEAST_LONG_KMERS: u64 = 4000;
 /// The plain parts are the sample's genome if they weigh so many times as much as the rest, whose k-mers lie in several peaks.
 const LEAST_WEIGHT_OF_PLAIN: f64 = 3.0;
 /// Gaps in the coverage cut plain parts off the genome. They are known by this share of as deep long unitigs that is still connected.

@@ -11,12 +11,14 @@
 use libm::{exp, lgamma, log};
 use thresh_dna::Spectrum;
 
-use crate::check::LEAST_LONG_KMERS;
 use crate::depths::Depths;
 use crate::{CENTRE_LENGTH, Coverage, Guess, ReadFacts, Sampling};
 
 /// The repeats of a bacterium seldom have a unitig that lies so many links from a long one.
 pub const NEAR_HOPS: usize = 32;
+
+/// Similar copies seldom leave a unitig of so many k-mers uncut.
+pub(crate) const LEAST_LONG_KMERS: u64 = 4000;
 
 /// What the floods have found out about a unitig.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -34,6 +34,7 @@ mod random;
 mod read;
 mod recipe;
 mod relative;
+mod repeats;
 mod score;
 mod sequencer;
 mod shard;

@@ -3,7 +3,8 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::plant::qualities::ERROR_RATES;
+/// The mean rates of error that the three scores of a cereal's reads can give.
+pub(crate) const ERROR_RATES: std::ops::RangeInclusive<f64> = 0.000_2..=0.01;
 
 /// For every usual minimizer length m, this sequence contains an m-mer whose hash in the k-mer table is smaller than
 /// nearly all others. That m-mer is therefore the minimizer of nearly every k-mer that contains it, which overloads one

@@ -6,7 +6,6 @@
 //! Handshakes have no time-out, because honest peers on an overloaded machine would miss it. Instead the oldest
 //! handshake is dropped when there are too many. If that was an honest peer's, the peer dials again.
 
-use std::any::Any;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -20,13 +19,14 @@ use rustls::ServerConfig;
 use rustls::pki_types::ServerName;
 use rustls::server::Acceptor;
 use socket2::{Domain, Type};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::shared::try_sharing;
 use crate::socket::Socket;
+use crate::stream::Stream;
 use crate::tags::Tags;
 use crate::{Secret, tls};
 
@@ -45,14 +45,6 @@ const WRITE_BYTES_MAX: usize = 128 << 10;
 /// The length of the queue of connections that wait to be accepted. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(2);
-
-/// A two-way stream of bytes.
-pub trait Duplex: Any + AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: Any + AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
-
-/// A connection to another holder of the secret. What is written may wait until it is flushed.
-pub type Stream = Box<dyn Duplex>;
 
 /// Opens and accepts connections between processes that hold the same secret. It is cheap to clone.
 #[derive(Clone)]

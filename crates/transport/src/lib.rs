@@ -9,18 +9,18 @@
 
 mod endpoint;
 mod frame;
-mod kernel_view;
 mod secret;
 mod segment;
-mod send_buffer;
 mod shared;
 mod socket;
+mod stream;
 mod tags;
 mod tls;
 
-pub use endpoint::{Duplex, Endpoint, PortReservation, Stream, listen};
+pub use endpoint::{Endpoint, PortReservation, listen};
 pub use frame::{read_frame, write_frame};
-pub use kernel_view::{TcpState, TcpWatch};
 pub use secret::Secret;
-pub use send_buffer::SendBuffer;
 pub use socket::forgo_read_ahead;
+pub use socket::kernel_view::{TcpState, TcpWatch};
+pub use socket::send_buffer::SendBuffer;
+pub use stream::{Duplex, Stream};

@@ -30,9 +30,8 @@ use super::parts::{part, parts_of};
 use super::placement::{self, Inventory, ShardSource};
 use super::sample::PlanSampler;
 use super::waves::WAVE_OF_SHARD;
-use crate::context::Context;
 use crate::reads::lengths_of;
-use crate::regroup::{Hop, Sender};
+use crate::regroup::{Hop, Sender, sent_batches};
 use crate::sample_memo::SampleMemo;
 use crate::series::{Finder, count_windows};
 use crate::trim::TailCache;
@@ -261,16 +260,6 @@ impl HeadStart {
         let are_distinct = |all: &Vec<usize>| FixedBitSet::from_iter(all.iter().copied()).count_ones(..) == all.len();
         Ok(all.filter(are_distinct).map(|sent| Self { sent, ..self }))
     }
-}
-
-/// Gives the batches that were `sent` as a set, unless some of their reads are not counted after all.
-pub(crate) fn sent_batches(context: &Context, sent: Vec<usize>) -> Option<FixedBitSet> {
-    let (count, all) = (context.withheld.is_none().then_some(sent.len())?, context.reads.batches);
-    let by = if context.tuning.follows_another_team { " by an earlier team" } else { "" };
-    if context.team.rank() == 0 {
-        tracing::info!("{count} of {all} batches were sent during the reading{by}");
-    }
-    Some(FixedBitSet::from_iter(sent))
 }
 
 impl Scatter {

@@ -9,9 +9,9 @@ use thresh_reads::Batch;
 use thresh_table::Origin;
 
 use crate::carry::CarriedContigs;
+use crate::checkpoint::digest;
 use crate::context::Context;
 use crate::regroup::Regrouped;
-use crate::stage::digest;
 
 /// The batches that one round counts.
 #[derive(Clone, Copy)]

@@ -25,12 +25,10 @@ mod sample;
 mod saved;
 mod scatter;
 mod seal;
-mod sealing;
 mod table;
 mod tables;
 mod waves;
 
-pub(crate) use self::early::sent_batches;
 pub use self::early::{EarlyStart, HeadStart, ReadSoFar};
 pub(crate) use self::input::Input;
 pub use self::list::KmerList;

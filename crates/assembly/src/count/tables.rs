@@ -13,10 +13,10 @@ use super::early::{HeadStart, Work};
 use super::input::Input;
 use super::list::KmerList;
 use super::table::Table;
+use crate::checkpoint::digest;
 use crate::context::Context;
 use crate::piles::KeptMarks;
 use crate::regroup::Regrouped;
-use crate::stage::digest;
 
 /// The k-mers that are looked up in one partition must fit in memory too, however few the reads are. So the table is
 /// divided as if the reads covered them at least this often.

@@ -2,8 +2,6 @@
 //!
 //! The reads are saved as tokens once they are cut, after each round of correction, and with their overlaps. That takes a seventh of the saved batches.
 
-pub(crate) mod choice;
-
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
@@ -28,13 +26,6 @@ const CORRECT: [Phase; hifi::ROUNDS.len()] = [Phase::named("correct"), Phase::na
 const OVERLAP: Phase = Phase::named("overlap");
 const LAYOUT: Phase = Phase::named("layout");
 const CONSENSUS: Phase = Phase::named("consensus");
-
-/// Whether the reads of a context are assembled by [`assemble_hifi`]. They must not have been trimmed.
-pub fn are_hifi(Context { options, reads, .. }: &Context) -> bool {
-    let summary = reads.summary;
-    reads.lanes_given_as(GivenAs::LongReads).is_empty()
-        && hifi::applies(options, summary.pairs, summary.bases, summary.long_stretches())
-}
 
 /// The reads after some rounds, with the spectrum of the first round's seeds. Reads that it has shown to be too noisy go no further.
 struct Corrected {

@@ -9,24 +9,26 @@ use std::cell::{Ref, RefCell};
 use serde::Serialize;
 use thresh_exchange::{Result, Urgency};
 use thresh_graph::Sequences;
-use thresh_pairs::{Batches, Figures, Input, Joiner, LaneShare, Memo, Step, Totals};
+use thresh_pairs::{Batches, Figures, Input, Joiner, Memo, Step, Totals};
 use thresh_report::Pairing;
-use thresh_rules::library::{GivenAs, end_lengths};
+use thresh_rules::library::GivenAs;
 use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::{Inserts, PairRules, Unusable};
 use thresh_rules::warning::Code;
 use thresh_rules::{Haplotypes, Options};
 
 use self::saved::{PassCheckpoints, TaskWaypoints};
+use crate::checkpoint::digest;
 use crate::context::Context;
-use crate::contigs::{Assembly, Finished, Surveyed};
-use crate::drafts::{self, Draft, Spelt};
-use crate::measure::MeasureMemo;
+use crate::contigs::{Assembly, Finished, MeasureMemo, Surveyed};
+use crate::drafts;
+use crate::paired_batches::with_batches;
 use crate::progress::Phase;
 use crate::saved_sequences::SavedSequences;
 use crate::saved_tasks::SavedTasks;
 use crate::scaffolds::{self, Scaffolded};
-use crate::stage::{Stage, digest};
+use crate::spelt::{Draft, Spelt};
+use crate::stage::Stage;
 
 /// The k-mers near the ends of the unitigs are indexed, while the copies of the graph travel.
 const INDEX: Phase = Phase::named("index");
@@ -228,36 +230,4 @@ fn describe(context: &Context, surveyed: &Surveyed, inserts: &Inserts, figures: 
         alleles,
         joins: joined_ends / 2,
     }
-}
-
-/// Gives `work` this node's ordinary batches as pairs for a graph at this k, and its share of the lanes that are to be placed
-/// in the contigs.
-pub(crate) fn with_batches<T>(
-    context: &Context,
-    k: usize,
-    in_contigs: &[usize],
-    work: impl FnOnce(&Batches) -> T,
-) -> T {
-    let (reads, progress) = (&context.reads, context.progress);
-    let share = |&lane: &usize| LaneShare { lane, numbers: reads.share_of(lane).to_vec(), all: reads.lengths[lane] };
-    let ordinary = reads.lanes.iter().filter(|lane| lane.given_as == GivenAs::Ordinary);
-    let with_two_ends = reads.ordinary().with_two_ends();
-    let get = |number| {
-        let batch = reads.store.get(number)?;
-        progress.advance();
-        Ok(match batch.is_paired() {
-            true => batch,
-            false => batch.ends_as_pairs(|len| with_two_ends.contains(&len), |len| end_lengths(len, k)),
-        })
-    };
-    work(&Batches {
-        numbers: &Vec::from_iter(reads.share.iter().copied().filter(|&it| reads.given_as(it) == GivenAs::Ordinary)),
-        all_batches: ordinary.map(|lane| lane.batches.len()).sum(),
-        looks_ligated: reads.ordinary().looks_ligated(),
-        all_pairs: reads.ordinary_pairs(context.options),
-        mate_libraries: &Vec::from_iter(in_contigs.iter().map(share)),
-        lane_of: &|number| reads.lane_of(number),
-        may_move: true,
-        get: &get,
-    })
 }

@@ -7,12 +7,11 @@ use thresh_graph::Sequences;
 use thresh_pairs::{Figures, LaneSamples, PassStore, Passes, PlacementMemo, SavedPasses, Totals, Waypoints};
 use thresh_rules::pairs::InsertSample;
 
-use crate::checkpoint::{Role, Slot};
+use crate::checkpoint::{Role, Slot, digest};
 use crate::context::Context;
-use crate::drafts::Draft;
 use crate::saved_sequences::SavedSequences;
 use crate::saved_tasks::SavedTasks;
-use crate::stage::digest;
+use crate::spelt::Draft;
 
 /// Keeps the passes of extension as supplements to the checkpoint of the graph.
 pub(super) struct PassCheckpoints<'a> {

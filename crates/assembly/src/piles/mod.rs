@@ -26,12 +26,12 @@ use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, all_
 use self::counter::{Answer, Counter, write_list};
 pub(crate) use self::kept::KeptMarks;
 use self::marks::{Marks, arms};
+use crate::checkpoint::digest;
 use crate::context::Context;
-use crate::count::Tables;
 use crate::progress::Phase;
 use crate::reads::Reads;
+use crate::regroup::Regrouped;
 use crate::saved_tasks::SavedTasks;
-use crate::stage::digest;
 
 const PILE: Phase = Phase::named("pile");
 /// The team has at least so many buckets of marks, so that 32 bits of a fingerprint tell it from the others in its bucket.
@@ -53,10 +53,16 @@ pub(crate) struct Piles {
 }
 
 /// Gathers the piles for a round at `k`. The whole team must call this.
-pub(crate) fn gather(context: &Context, tables: &Tables, piling: Piling, k: usize) -> Result<Piles> {
+pub(crate) fn gather(
+    context: &Context,
+    regrouped: &Regrouped,
+    marks: &mut KeptMarks,
+    piling: Piling,
+    k: usize,
+) -> Result<Piles> {
     context.enter(0, PILE);
-    let gather = |context: &Context| gather_from(context, &mut tables.marks.borrow_mut(), piling, k);
-    tables.regrouped.agree(context)?.with(context, gather)
+    let gather = |context: &Context| gather_from(context, marks, piling, k);
+    regrouped.agree(context)?.with(context, gather)
 }
 
 fn gather_from(context: &Context, kept: &mut KeptMarks, piling: Piling, k: usize) -> Result<Piles> {

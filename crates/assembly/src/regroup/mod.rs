@@ -28,10 +28,9 @@ use thresh_reads::Batch;
 pub(crate) use self::hop::{Hop, Sender};
 use self::store::Kept;
 pub use self::store::RegroupedStore;
+use crate::checkpoint::digest;
 use crate::context::Context;
-use crate::count::sent_batches;
 use crate::reads::Reads;
-use crate::stage::digest;
 
 /// The regrouped batches that one node has. It keeps them when its team changes.
 #[derive(Default)]
@@ -127,4 +126,14 @@ impl Regrouping<'_> {
         self.regrouped.0.lock().batches.extend(numbers.zip((0..buckets.count()).map(kept)));
         Ok(())
     }
+}
+
+/// Gives the batches that were `sent` as a set, unless some of their reads are not counted after all.
+pub(crate) fn sent_batches(context: &Context, sent: Vec<usize>) -> Option<FixedBitSet> {
+    let (count, all) = (context.withheld.is_none().then_some(sent.len())?, context.reads.batches);
+    let by = if context.tuning.follows_another_team { " by an earlier team" } else { "" };
+    if context.team.rank() == 0 {
+        tracing::info!("{count} of {all} batches were sent during the reading{by}");
+    }
+    Some(FixedBitSet::from_iter(sent))
 }

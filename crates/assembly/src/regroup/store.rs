@@ -16,7 +16,7 @@ use thresh_shuffle::{RecordBuckets, Word};
 use super::Regrouped;
 use super::bucket::{PADDING_WORDS, sort};
 use crate::context::{Context, Node};
-use crate::reads::BatchStore;
+use crate::reads::{BatchStore, LoneBatches};
 
 /// A word of a bucket has about so many bases.
 const BASES_PER_WORD: usize = 26;
@@ -105,9 +105,10 @@ impl<'a> RegroupedStore<'a> {
     fn kept(&self, number: usize) -> Arc<Kept> {
         self.regrouped.0.lock().batches[&number].clone()
     }
+}
 
-    /// Begins a pass over the batches that the nodes name as their `own`. The whole team must call this.
-    pub(crate) fn share(&self, own: Vec<usize>) -> SharedTasks<'a> {
+impl LoneBatches for RegroupedStore<'_> {
+    fn share(&self, own: Vec<usize>) -> SharedTasks<'_> {
         let bytes = own.iter().map(|&number| self.kept(number).about_bases / BASES_PER_BYTE).collect();
         // The inputs outlive the pass, and must not keep the batches from being dropped.
         let kept = BTreeMap::from_iter(own.iter().map(|&number| (number, Arc::downgrade(&self.kept(number)))));
@@ -119,8 +120,7 @@ impl<'a> RegroupedStore<'a> {
         self.team.share(TaskKind::Portable, own, Some(Inputs::new(bytes, pack)))
     }
 
-    /// Keeps the batch of a task if it has come from another node. Reserves what working on it takes beyond a thread's own memory.
-    pub(crate) fn make_ready(&self, task: &Task) -> io::Result<Option<Reservation>> {
+    fn make_ready(&self, task: &Task) -> io::Result<Option<Reservation>> {
         let pool = self.team.pool();
         if let Some(input) = &task.input {
             tracing::debug!("the regrouped batch {} has been taken over", task.number);
@@ -132,8 +132,7 @@ impl<'a> RegroupedStore<'a> {
         (bytes > 0).then(|| pool.reserve(bytes)).transpose()
     }
 
-    /// Says that a batch is needed again only after a fault, or for another round. A node that is short of memory then drops it.
-    pub(crate) fn release(&self, number: usize) {
+    fn release(&self, number: usize) {
         if self.node.memory < self.node.workload.liked() {
             self.regrouped.0.lock().batches.remove(&number);
         }

@@ -24,11 +24,10 @@ use thresh_rules::library::ReadLengths;
 
 use self::cache::BatchTotals;
 pub use self::cache::TailCache;
-use crate::checkpoint::{Role, Slot, save_value};
+use crate::checkpoint::{Role, Slot, digest, save_value};
 use crate::context::Context;
 use crate::progress::Phase;
 use crate::reads::{BatchStore, LaneLengths, Reads};
-use crate::stage::digest;
 
 const TRIM: Phase = Phase::named("trim");
 

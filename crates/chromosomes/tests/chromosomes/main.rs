@@ -32,7 +32,13 @@ fn genome(team: &Team, records: &[Record], batch_letters: usize) -> Genome {
     Genome::of_batches(team, (first..end).collect(), |index| Ok(batches[index].clone())).unwrap()
 }
 
-fn on_team(nodes: usize, pool_bytes: u64, contigs: &[Record], given: &reference::Given, bounds: Bounds) -> Chromosomes {
+fn on_team(
+    nodes: usize,
+    pool_bytes: u64,
+    contigs: &[Record],
+    given: &thresh_reference::Given,
+    bounds: Bounds,
+) -> Chromosomes {
     let shares = Team::run_with_pools(nodes, 2, pool_bytes, |team| {
         let totals = |batches: &Vec<Batch>| {
             batches.iter().map(Batch::summary).fold([0; 2], |[reads, bases], it| [reads + it.reads, bases + it.bases])
@@ -60,7 +66,7 @@ fn on_team(nodes: usize, pool_bytes: u64, contigs: &[Record], given: &reference:
 
 /// Gives the result of the reference, once teams have made the same.
 fn ordered(sample: &Sample, libraries: Vec<Vec<Batch>>, relative: Option<Vec<Record>>, bounds: Bounds) -> Chromosomes {
-    let given = reference::Given { writes_contacts: !libraries.is_empty(), libraries, relative };
+    let given = thresh_reference::Given { writes_contacts: !libraries.is_empty(), libraries, relative };
     let expected = reference::scaffold(&sample.contigs, &given, bounds, &Options::DEFAULT);
     for (nodes, pool_bytes) in [(1, u64::MAX), (2, 1 << 16), (5, u64::MAX)] {
         let found = on_team(nodes, pool_bytes, &sample.contigs, &given, bounds);
@@ -179,7 +185,7 @@ fn a_folded_chromosome_is_joined_across_its_gap_and_not_at_its_telomeres() {
     let mut sample = Sample::new(13, &[1_000_000; 6], 1_000_000..1_000_001);
     sample.lose(150_000..250_000);
     let library = [sample.hic(110_000), vec![sample.folded(28_000)]].concat();
-    let given = reference::Given { libraries: vec![library], ..Default::default() };
+    let given = thresh_reference::Given { libraries: vec![library], ..Default::default() };
     let result = reference::scaffold(&sample.contigs, &given, Bounds::USUAL, &Options::DEFAULT);
     assert_eq!(whole_chromosomes(&sample, &result).len(), 6);
 }
@@ -288,7 +294,7 @@ fn each_written_contact_is_where_its_mates_lie_in_the_scaffolds() {
 fn a_library_that_is_no_use_changes_nothing_beside_a_good_one() {
     let mut sample = usual_sample(8);
     let (good, random) = (sample.hic(50_000), sample.pairs(50_000, 1.0, 1.0..2.0));
-    let alone = reference::Given { libraries: vec![good.clone()], ..Default::default() };
+    let alone = thresh_reference::Given { libraries: vec![good.clone()], ..Default::default() };
     let alone = reference::scaffold(&sample.contigs, &alone, Bounds::USUAL, &Options::DEFAULT);
     assert!(alone.texts.is_some() && ordered(&sample, vec![random, good], None, Bounds::USUAL).texts == alone.texts);
 }

@@ -41,7 +41,7 @@ use super::coordinator::Event;
 use super::follower::Follower;
 use super::leader::Leader;
 use super::majority::Electorate;
-use super::poll::{Answer, Poll, are_convincing, are_many_gone, is_any_led, may_have_quorum};
+use super::poll::{Answer, Poll, are_convincing, are_many_gone, is_any_led, may_have_quorum, wait_for_silent_nodes};
 use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
 use crate::protocol::holdings::{Holdings, have_all_reads};
@@ -60,8 +60,6 @@ const LEAST_PAUSE: Duration = Duration::from_secs(8);
 const SLOWEST_HEARTBEAT: Duration = Duration::from_secs(2);
 /// This many nodes poll in every interval once their turn has come. The others wait for as long again each time.
 const EAGER_FOUNDERS: usize = 16;
-/// A founder waits this long before it tries to do without many silent nodes, or a third of the pause limit if that is less.
-const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(30);
 /// A founder first polls this many nodes, besides the voters.
 const FIRST_POLL: usize = 32;
 
@@ -301,10 +299,6 @@ impl Discovery {
         self.raft.found(group, voters).await;
         Some(group)
     }
-}
-
-pub(super) fn wait_for_silent_nodes(config: &Config) -> Duration {
-    LONGEST_WAIT_FOR_SILENT.min(config.pause_limit / 3)
 }
 
 /// The limit of a poll after this long without a leader. It is up to halved, so that a poll ends when the `wait` for silent nodes does.

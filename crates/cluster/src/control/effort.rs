@@ -10,9 +10,9 @@ use std::time::Duration;
 use thresh_exchange::Inflow;
 use tokio::time::Instant;
 
-use crate::config::host_part;
 use crate::protocol::messages::{Effort, LinkUse, heartbeat_interval};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
+use crate::spec::host_part;
 
 const SECONDS_AVERAGED: f32 = LEAST_LINK_TIMEOUT.as_secs_f32() / 2.0;
 

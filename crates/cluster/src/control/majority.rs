@@ -6,8 +6,8 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use crate::config::host_part;
 use crate::source::hash_of;
+use crate::spec::host_part;
 
 /// The weight of a host, which its members share.
 const HOST_WEIGHT: i64 = 1 << 32;

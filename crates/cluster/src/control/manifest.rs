@@ -18,13 +18,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::config::JobSpec;
 use crate::out;
 use crate::platform::{Disk, File, Platform};
 use crate::protocol::job_state::{JobKey, JobManifest, Mending};
 use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::raft::LastTeam;
 use crate::source::{Declared, Source, SourceChecksum, SourceId};
+use crate::spec::JobSpec;
 use crate::store::manifest_format;
 
 const FILES: [&str; 2] = ["manifest-0", "manifest-1"];

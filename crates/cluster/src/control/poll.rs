@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::majority::Electorate;
 use super::raft::voters;
-use crate::config::Location;
+use crate::config::Config;
 use crate::protocol::raft::{Presence, VoterId};
+use crate::spec::Location;
 
 /// What came of polling one node.
 pub(super) enum Answer {
@@ -108,6 +109,13 @@ impl Poll<'_> {
             && !may_have_quorum(self.answers, self.voters, self.was_out_of_touch, !self.is_overdue)
             || (0..self.nodes).all(|node| self.available(node).is_some() || self.gone.contains(&node))
     }
+}
+
+/// A founder waits this long before it tries to do without many silent nodes, or a third of the pause limit if that is less.
+const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(30);
+
+pub(super) fn wait_for_silent_nodes(config: &Config) -> Duration {
+    LONGEST_WAIT_FOR_SILENT.min(config.pause_limit / 3)
 }
 
 #[cfg(test)]

@@ -23,15 +23,15 @@ use thresh_reads::Batch;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::config::Location;
 use crate::control::follower::Follower;
-use crate::job::context::NodeContext;
+use crate::job::node_context::NodeContext;
 use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::view::{LEAST_LINK_TIMEOUT, View};
 use crate::protocol::{Durability, Request, Response, SpareRequest};
 use crate::rpc::{CALL_LIMIT, RpcClient};
 use crate::source::{BatchId, BatchVersion, Source};
+use crate::spec::Location;
 use crate::store::Store;
 use crate::store::placement::distance_on_ring;
 use crate::store::replicator::at_once_in_background;

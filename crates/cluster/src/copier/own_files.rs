@@ -7,7 +7,7 @@ use std::sync::Arc;
 use thresh_reads::Batch;
 
 use crate::config::Config;
-use crate::job::context::NodeContext;
+use crate::job::node_context::NodeContext;
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::messages::Report;
 use crate::source::{BatchId, BatchVersion, FileFacts, Source, SourceId, SourceKind, hash_of};

@@ -7,14 +7,15 @@ use thresh_assembly::{Checkpoints, Context, Node, Tuning};
 use thresh_exchange::{Result, Team};
 
 use super::checkpoints::DiskCheckpoints;
-use super::context::{JobUpdates, Member, NodeContext, Phases};
+use super::context::{JobUpdates, Member, Phases};
 use super::ingest::{Ingest, Reads, StreamBindings};
+use super::node_context::NodeContext;
 use super::publish::{OutFolder, Publisher, Recorder};
 use super::reads::SavedReads;
 use super::sharing::Partners;
-use crate::config::Location;
 use crate::control::progress::Reporter;
 use crate::protocol::view::View;
+use crate::spec::Location;
 use crate::store::replicator::{Replicator, Turns};
 
 pub(crate) struct EpochContext {
@@ -87,7 +88,8 @@ impl EpochContext {
 
     /// The whole team must call this.
     pub(super) fn open_checkpoints(&self) -> Result<DiskCheckpoints<'_>> {
-        DiskCheckpoints::open(&self.member, &self.node, &self.replicator)
+        let NodeContext { disk, scheduler, incoming_copies, .. } = &*self.node;
+        DiskCheckpoints::open(&self.member, disk, scheduler, incoming_copies, &self.replicator)
     }
 
     /// What the stages of the `assembly` crate are given.

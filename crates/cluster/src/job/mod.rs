@@ -13,6 +13,7 @@ pub mod context;
 mod epoch;
 mod evaluate;
 mod ingest;
+pub(crate) mod node_context;
 mod preflight;
 mod publish;
 mod reads;

@@ -8,13 +8,14 @@ use thresh_exchange::{Result, Team};
 use thresh_pool::Reservation;
 use thresh_reads::{Stamp, Stamper};
 
-use crate::config::{Config, host_part};
+use crate::config::Config;
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member};
 use crate::job::ingest::Reads;
 use crate::platform::Network;
 use crate::protocol::job_state::Outcome;
 use crate::source::Source;
+use crate::spec::host_part;
 use crate::{duplicates, out};
 
 /// Ends the job if a file would count twice, or if OUT holds an assembly that it may not replace.

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 
 use super::context::Member;
 use super::ingest::Reads;
-use crate::config::Location;
 use crate::protocol::{PleaId, Request, Response};
+use crate::spec::Location;
 use crate::store::replicator::{Replicator, Traffic};
 
 /// Portable tasks move between the ranks that are so far apart. Their sums reach far, so work spreads in few moves.

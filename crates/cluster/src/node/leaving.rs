@@ -6,7 +6,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{LINGER, Node};
 use crate::control::follower::Follower;
-use crate::job::context::NodeContext;
+use crate::job::node_context::NodeContext;
 use crate::protocol::messages::{LATELY, Phase, Report, State, heartbeat_interval};
 use crate::protocol::view::View;
 use crate::stopwatch::unless_still;

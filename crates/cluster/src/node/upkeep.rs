@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::control::follower::Follower;
 use crate::control::progress::Progress;
-use crate::job::context::NodeContext;
+use crate::job::node_context::NodeContext;
 use crate::protocol::Request;
 use crate::protocol::messages::State;
 use crate::source::Source;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::job_state::Process;
 use super::view::{Spread, View};
-use crate::config::{JobSpec, Location, host_part};
+use crate::spec::{JobSpec, Location, host_part};
 
 /// The racks, hosts and nodes that have copies, as far as more of them would be safer. The greater is the safer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

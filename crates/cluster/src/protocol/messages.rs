@@ -12,8 +12,8 @@ use thresh_report::Fault;
 use super::holdings::Holdings;
 use super::job_state::{Arguments, JobManifest, Out, Outcome, Stop, Success};
 use super::view::View;
-use crate::config::{DiskRoom, FolderBeside, Location};
 use crate::source::{Declared, Source};
+use crate::spec::{DiskRoom, FolderBeside, Location};
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
 pub(crate) const GATHERING: Duration = Duration::from_secs(5);

@@ -25,8 +25,8 @@ use self::messages::{Heartbeat, JobUpdate};
 use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
 use crate::binding::{Binding, StreamRecords};
-use crate::config::Location;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
+use crate::spec::Location;
 
 /// Which of `size` members takes a batch from clients, or reconciles its replicas.
 pub(crate) fn primary(id: BatchId, size: usize) -> usize {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::holdings::Holdings;
 use super::job_state::Command;
-use crate::config::Location;
+use crate::spec::Location;
 
 openraft::declare_raft_types!(pub(crate) Types: D = Command, R = (), NodeId = VoterId, Node = ());
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::Location;
+use crate::spec::Location;
 
 /// No link is given up after a shorter silence.
 pub(crate) const LEAST_LINK_TIMEOUT: Duration = Duration::from_secs(4);

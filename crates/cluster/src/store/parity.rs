@@ -5,11 +5,11 @@
 //! show which bits are wrong. The record's checksum shows in which strip.
 
 use std::io;
+use std::io::ErrorKind;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 
-use super::segment::is_damage;
 use crate::platform::File;
 
 /// A disk loses or refuses this many bytes at once.
@@ -74,4 +74,9 @@ fn pieces(offset: u64, length: usize, size: u64) -> impl Iterator<Item = Range<u
 
 fn add(sums: &mut [u8], bytes: &[u8]) {
     sums.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte);
+}
+
+/// Whether an error shows that the bytes on the disk are wrong. Any other error may pass.
+pub(super) fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }

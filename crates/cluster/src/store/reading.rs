@@ -6,7 +6,8 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 use thresh_reads::{Batch, Summary};
 
-use super::segment::{self, is_damage};
+use super::parity::is_damage;
+use super::segment;
 use super::{Replica, State, Store};
 use crate::source::{BatchId, BatchVersion};
 

@@ -17,7 +17,7 @@ use serde::Serialize;
 use thresh_reads::{Batch, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::parity::{self, SECTOR, strip_bytes};
+use super::parity::{self, SECTOR, is_damage, strip_bytes};
 use crate::binding::Bindings;
 use crate::platform::File;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId};
@@ -231,11 +231,6 @@ fn decode(header: &Header, body: Bytes) -> io::Result<Record> {
         batch.map(|batch| Record::Replica { version, is_first: flags & FIRST_REPLICA != 0, batch })
     };
     record.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "its checksum is wrong"))
-}
-
-/// Whether an error shows that the bytes on the disk are wrong. Any other error may pass.
-pub(super) fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }
 
 /// A part of a file that could not be read, for a reason that may pass.

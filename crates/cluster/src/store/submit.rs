@@ -19,10 +19,10 @@ use thresh_reads::Batch;
 use super::Store;
 use super::replicator::Replicator;
 use crate::binding::{Binding, Bindings, cannot_confirm, other_reads};
-use crate::config::Location;
 use crate::protocol::copies::{Held, Redundancy};
 use crate::protocol::{Durability, Response};
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
+use crate::spec::Location;
 
 /// Answers clients for one member in one epoch.
 pub(crate) struct SubmitHandler {

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use thresh_cluster::{EvaluationSpec, OrderSpec, Phase, SourceKind, Task};
 use thresh_reads::Batch;
-use thresh_reference::chromosomes::{Given, scaffold};
+use thresh_reference::Given;
+use thresh_reference::chromosomes::scaffold;
 use thresh_reference::{Reads, Record};
 use thresh_rules::Options;
 use thresh_rules::chromosomes::regions::Bounds;

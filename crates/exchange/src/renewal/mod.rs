@@ -13,16 +13,21 @@
 //!
 //! A link whose peer cannot be dialled fails as soon as it would without all this.
 
+pub(crate) enum Event {
+    /// A reader or a writer has met an error.
+    Broken { port: usize, generation: Generation, cause: String },
+    /// A peer has dialled.
+    Asked(Request, Wire),
+}
+
 #[cfg(test)]
 mod tests;
-mod watchman;
 
 use std::io;
 use std::pin::Pin;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::watchman::{Event, Watchman};
 use crate::Connection;
 
 /// How often a link had been renewed when a connection was made, and the rank that dialled it.
@@ -31,8 +36,8 @@ pub(crate) type Generation = (u32, usize);
 /// What a node says when it dials a member of its team again. The member must be [given](crate::Team::accept_renewal) it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    generation: Generation,
-    received: u32,
+    pub(crate) generation: Generation,
+    pub(crate) received: u32,
 }
 
 /// What the kernel knows of a connection.

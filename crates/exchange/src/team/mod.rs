@@ -38,9 +38,10 @@ use crate::kept::{Allowance, Kept};
 use crate::link::{Half, Halves, Link, Source};
 use crate::outgoing::Outgoing;
 use crate::presence::PresenceMeter;
-use crate::renewal::{Event, Watchman};
+use crate::renewal::Event;
 use crate::steps::Steps;
-use crate::switch::Switch;
+use crate::switch::{Interrupter, Switch};
+use crate::watchman::Watchman;
 use crate::writer::Writer;
 use crate::{Capacity, Gauges, Inflow, Interrupted, Request, Result, Scheduler, Setup, Shares, Step, Wire};
 
@@ -72,16 +73,6 @@ pub struct Team {
 
 /// Calls its argument with the index of each task that the calling thread gets.
 type TakeTasks<'a> = dyn Fn(&mut dyn FnMut(usize) -> Result<()>) + 'a;
-
-/// Stops a team from outside its program.
-pub struct Interrupter(Arc<Switch>);
-
-impl Interrupter {
-    /// Makes the program's present or next call fail.
-    pub fn interrupt(&self, cause: Interrupted) {
-        self.0.interrupt(cause);
-    }
-}
 
 impl Team {
     /// Serves one connection to each of [`Grid::peers`](crate::Grid::peers), given in that order, on the current Tokio runtime.

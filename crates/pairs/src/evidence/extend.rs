@@ -8,7 +8,7 @@ use thresh_rules::pairs::consensus::Stop;
 use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
 use super::consensus::Extender;
-use super::extensions::{Extension, extended};
+use super::extensions::{Changes, Evidence, Extension, extended};
 use super::first_pass::{SharedExtensions, extend_bucket};
 use super::memo::ExtensionMemo;
 use super::paths::Pass;
@@ -17,21 +17,6 @@ use super::recruit::Recruiter;
 use super::wanted::WantedEnds;
 use crate::end_lists::EndLists;
 use crate::setting::{END_BITS, Setting};
-
-/// The extensions of this node's anchors, and their paths.
-pub(crate) struct Evidence<'a> {
-    pub setting: Setting<'a>,
-    /// For each of the graph's buckets on this node, the [list](extended) of each end.
-    pub buckets: Vec<SpillCell<EndLists>>,
-}
-
-/// The ends that have got other extensions.
-pub(crate) struct Changes {
-    /// For each bucket, those ends, each with the words of the path that it had before.
-    pub earlier_paths: Vec<RecordList>,
-    /// About their number on all nodes.
-    pub ends: u64,
-}
 
 /// The lists of one bucket, while some of them are replaced.
 pub(super) struct Changed<'a> {

@@ -1,11 +1,14 @@
 //! The records in which the extension of an end and its path are kept, saved and sent.
 
 use thresh_graph::{Sequence, SequenceBuf, UnitigEnd};
+use thresh_pool::SpillCell;
 use thresh_rules::pairs::consensus::{ReadCounts, Stop};
 use thresh_rules::pairs::{Hit, MOST_HITS, Position};
-use thresh_shuffle::{Record, Word};
+use thresh_shuffle::{Record, RecordList, Word};
 
 use crate::bits::lowest;
+use crate::end_lists::EndLists;
+use crate::setting::Setting;
 
 const STOPS: [Stop; 3] = [Stop::OutOfReads, Stop::Disagreement, Stop::Repeat];
 /// The bits of the start of a hit, and those of its length.
@@ -132,4 +135,19 @@ pub(crate) fn set_aside(list: &mut [Word], goes: impl Fn(Hit) -> bool) {
         path.hits().enumerate().filter(|&(_, (_, hit))| goes(hit)).map(|(at, _)| IS_SET_ASIDE << (at * FLAG_BITS));
     let (marks, first) = (marks.sum::<u64>(), list.len() - path.0.len());
     list[first] = (u64::from_le_bytes(list[first]) | marks).to_le_bytes();
+}
+
+/// The extensions of this node's anchors, and their paths.
+pub(crate) struct Evidence<'a> {
+    pub setting: Setting<'a>,
+    /// For each of the graph's buckets on this node, the [list](extended) of each end.
+    pub buckets: Vec<SpillCell<EndLists>>,
+}
+
+/// The ends that have got other extensions.
+pub(crate) struct Changes {
+    /// For each bucket, those ends, each with the words of the path that it had before.
+    pub earlier_paths: Vec<RecordList>,
+    /// About their number on all nodes.
+    pub ends: u64,
 }

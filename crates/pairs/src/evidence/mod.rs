@@ -16,8 +16,8 @@ mod recruit;
 mod saved;
 mod wanted;
 
-pub(crate) use self::extend::{Changes, Evidence, Request};
-pub(crate) use self::extensions::{Extension, Path, extended, set_aside};
+pub(crate) use self::extend::Request;
+pub(crate) use self::extensions::{Changes, Evidence, Extension, Path, extended, set_aside};
 pub(crate) use self::memo::ExtensionMemo;
 pub(crate) use self::paths::Pass;
 pub(crate) use self::pileup::begins_with_tandem_repeat;

@@ -9,8 +9,7 @@ use thresh_graph::{SequenceBuf, UnitigBucket};
 use thresh_pool::{Priority, SpillCell};
 use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
-use super::extend::{Changes, Evidence};
-use super::extensions::{Extension, NewExtension, Path};
+use super::extensions::{Changes, Evidence, Extension, NewExtension, Path};
 use super::memo::{ExtensionMemo, send_to_owners};
 use super::saved::{PassStore, Passes, SavedPasses};
 use crate::end_lists::EndLists;

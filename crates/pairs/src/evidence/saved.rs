@@ -10,8 +10,7 @@ use thresh_graph::UnitigEnd;
 use thresh_rules::pairs::MOST_LATER_EXTENSIONS;
 use thresh_shuffle::{BucketLayout, Record, Word, all_to_all};
 
-use super::extend::{Changes, Evidence};
-use super::extensions::extended;
+use super::extensions::{Changes, Evidence, extended};
 
 /// The passes of extension that are saved together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -22,4 +22,4 @@ mod tips;
 
 pub(crate) use self::connect::Layout;
 pub(crate) use self::open_ends::OpenEnds;
-pub use self::spell::Figures;
+pub use crate::totals::Figures;

@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::ops::Add;
 
-use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{ContigList, Sequence, SequenceBuf, StoredContigs, Unitig, UnitigEnd, UnitigId};
@@ -24,38 +23,7 @@ use crate::chains::{self, Labelled};
 use crate::end_lists::EndLists;
 use crate::evidence::{begins_with_tandem_repeat, extended};
 use crate::setting::Setting;
-
-/// What became of the unitigs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Figures {
-    /// The unitigs whose ends were extended.
-    pub anchors: u64,
-    /// The anchors that were set aside as repeats.
-    pub repeats: u64,
-    /// The anchors of the chains that are the other allele.
-    pub alleles: u64,
-    /// The ends that were joined. There are two for each join.
-    pub joined_ends: u64,
-    /// The checksum of the unitigs in the graph.
-    pub in_graph: u64,
-    /// The checksum of the unitigs that were read back from the contigs or left out. It must equal `in_graph`.
-    pub accounted_for: u64,
-}
-
-impl Add for Figures {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            anchors: self.anchors + other.anchors,
-            repeats: self.repeats + other.repeats,
-            alleles: self.alleles + other.alleles,
-            joined_ends: self.joined_ends + other.joined_ends,
-            in_graph: self.in_graph.wrapping_add(other.in_graph),
-            accounted_for: self.accounted_for.wrapping_add(other.accounted_for),
-        }
-    }
-}
+use crate::totals::Figures;
 
 /// A unitig on its way to the node that spells its chain.
 struct Member<'a> {

@@ -9,9 +9,8 @@ use thresh_pool::{Narrow, SpillCell};
 
 use super::fingerprints::Question;
 use super::questions::{Answers, Positions, Questions};
-use super::reads::{Starts, keep};
 use super::table::ABSENT;
-use super::usable::{NO_START, UsableReads};
+use super::usable::{NO_START, Starts, UsableReads, keep};
 
 /// The middle k-mers of one batch.
 pub(super) struct Middles {

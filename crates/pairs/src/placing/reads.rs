@@ -14,7 +14,7 @@ use bytemuck::{cast, cast_slice};
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Inputs, Result, SharedTasks, Task, TaskKind, Team};
-use thresh_pool::{Narrow, Priority, SpillCell};
+use thresh_pool::{Narrow, SpillCell};
 use thresh_reads::Batch;
 use thresh_rules::library::ReadLengths;
 use thresh_rules::pairs::{InsertSample, PairRules, Placement, Position, Room, needs_last_kmer};
@@ -26,7 +26,7 @@ use super::middles::{self, Middles};
 use super::questions::{Answers, Positions, Questions};
 use super::short_mates::ShortMate;
 use super::table::ABSENT;
-use super::usable::{NO_START, UsableReads};
+use super::usable::{Starts, UsableReads, keep};
 
 /// A task should have this many questions for each node, since each run of them has a header.
 const QUESTIONS_PER_RUN: usize = 512;
@@ -124,42 +124,6 @@ impl PlacementMemo {
         let batch = PlacedBatch::of_record(team, record)?;
         self.0.lock().insert(number, Arc::new(batch));
         Ok(())
-    }
-}
-
-/// At which bases the first and the last indexed k-mer of a read start. A start is missing if its k-mer is not looked
-/// up or was not found. The middle k-mer may stand in for the first.
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(transparent)]
-pub(super) struct Starts([u16; 2]);
-
-impl Starts {
-    #[inline]
-    pub fn has(self, kmer: usize) -> bool {
-        self.0[kmer] != NO_START
-    }
-
-    /// Takes another start for the first, if that is missing.
-    #[inline]
-    pub fn fill_first(&mut self, start: u16) {
-        self.0[0] = select_unpredictable(self.has(0), self.0[0], start);
-    }
-
-    #[inline]
-    fn keep_if(&mut self, kmer: usize, keep: bool) {
-        self.0[kmer] = select_unpredictable(keep, self.0[kmer], NO_START);
-    }
-
-    /// Takes the words of the two positions, if they are the next ones in a batch's list.
-    #[inline(always)]
-    fn take(self, positions: &mut Positions<&[u64]>) -> [u64; 2] {
-        [positions.take_if(self.has(0)), positions.take_if(self.has(1))]
-    }
-
-    /// The starts. One that is missing has an arbitrary value.
-    #[inline]
-    fn both(self) -> [usize; 2] {
-        [self.0[0].into(), self.0[1].into()]
     }
 }
 
@@ -407,12 +371,6 @@ fn ask_last(
         middles: None,
         short_mates: batch.short_mates,
     })
-}
-
-/// Keeps a list that is read once, and may as well go to disk before the index does.
-#[track_caller]
-pub(super) fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result<SpillCell<Narrow<T>>> {
-    SpillCell::with_priority(Narrow(list), Priority::Low, team.pool())
 }
 
 impl PlacedBatch {

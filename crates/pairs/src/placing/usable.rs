@@ -1,8 +1,12 @@
 //! The parts of the reads that are placed and recruited.
 
+use std::hint::select_unpredictable;
+use std::io;
 use std::ops::Range;
 
 use thresh_dna::reverse_complement_word;
+use thresh_exchange::Team;
+use thresh_pool::{Narrow, Priority, SpillCell};
 use thresh_reads::Batch;
 use thresh_rules::pairs::{
     LONGEST_READ, MIDDLE_KMERS, SEARCHED_KMERS, SHORT_MATE_SEED, SIGNATURE_BASES, middle_kmers, middle_start,
@@ -10,6 +14,7 @@ use thresh_rules::pairs::{
 use thresh_shuffle::Word;
 
 use super::fingerprints::{Question, append_questions};
+use super::questions::Positions;
 use super::syncmers::{GROUP_KMERS, mark_indexed};
 use crate::bits::{BLOCK_WORDS, BitWriter, lowest};
 
@@ -165,4 +170,46 @@ impl<'a> Strands<'a> {
         };
         bits.put_bits(strand, 2 * start..2 * (start + range.len()));
     }
+}
+
+/// At which bases the first and the last indexed k-mer of a read start. A start is missing if its k-mer is not looked
+/// up or was not found. The middle k-mer may stand in for the first.
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
+pub(super) struct Starts(pub [u16; 2]);
+
+impl Starts {
+    #[inline]
+    pub fn has(self, kmer: usize) -> bool {
+        self.0[kmer] != NO_START
+    }
+
+    /// Takes another start for the first, if that is missing.
+    #[inline]
+    pub fn fill_first(&mut self, start: u16) {
+        self.0[0] = select_unpredictable(self.has(0), self.0[0], start);
+    }
+
+    #[inline]
+    pub fn keep_if(&mut self, kmer: usize, keep: bool) {
+        self.0[kmer] = select_unpredictable(keep, self.0[kmer], NO_START);
+    }
+
+    /// Takes the words of the two positions, if they are the next ones in a batch's list.
+    #[inline(always)]
+    pub fn take(self, positions: &mut Positions<&[u64]>) -> [u64; 2] {
+        [positions.take_if(self.has(0)), positions.take_if(self.has(1))]
+    }
+
+    /// The starts. One that is missing has an arbitrary value.
+    #[inline]
+    pub fn both(self) -> [usize; 2] {
+        [self.0[0].into(), self.0[1].into()]
+    }
+}
+
+/// Keeps a list that is read once, and may as well go to disk before the index does.
+#[track_caller]
+pub(super) fn keep<T: bytemuck::Pod + Send + Sync>(team: &Team, list: Vec<T>) -> io::Result<SpillCell<Narrow<T>>> {
+    SpillCell::with_priority(Narrow(list), Priority::Low, team.pool())
 }

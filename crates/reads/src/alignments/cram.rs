@@ -16,8 +16,9 @@ use noodles_sam::{self as sam, alignment::Record as _};
 use parking_lot::{Condvar, Mutex};
 
 use super::container::{Checksum, EMPTY_BLOCK, Header, MOST_HEADER_BYTES};
+use super::dictionary::{Dictionary, PADDING};
 use super::records::{Record, Records};
-use super::reference::{Dictionary, PADDING, Reference, other_bases};
+use super::reference::{Reference, other_bases};
 use super::{Positioned, misfit, search};
 use crate::error::{AlignmentError, Cause};
 use crate::limits;

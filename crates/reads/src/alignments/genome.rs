@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 
 use super::Positioned;
-use super::reference::{Dictionary, PADDING};
+use super::dictionary::{Dictionary, PADDING};
 use crate::compression::{Codec, Decompressed};
 use crate::error::Cause;
 use crate::input::Input;

@@ -17,6 +17,7 @@
 mod bam;
 mod container;
 mod cram;
+mod dictionary;
 mod genome;
 mod leftover;
 mod leftovers;

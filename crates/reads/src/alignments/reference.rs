@@ -15,12 +15,11 @@ use noodles_fasta::record::Definition;
 use noodles_fasta::{Record, Repository};
 use parking_lot::RwLock;
 
+use super::dictionary::{Dictionary, PADDING, refusal};
 use super::genome::Fasta;
 use crate::error::{AlignmentError, Cause};
 use crate::limits;
 
-/// Reads may reach beyond the end of a sequence. These spaces count as N, and for no checksum.
-pub const PADDING: usize = 1 << 10;
 /// The room for the short sequences that one slice of a sorted file may span.
 const SHORT_SEQUENCES_BYTES: u64 = 32 << 20;
 
@@ -29,31 +28,6 @@ static PATH: RwLock<Option<PathBuf>> = RwLock::new(None);
 /// Names the FASTA file by which this process decodes CRAM. It decides no read, since each sequence is checked against the CRAM file.
 pub fn set_cram_reference(path: Option<&Path>) {
     *PATH.write() = path.map(Path::to_owned);
-}
-
-/// What the header of a CRAM file says.
-pub struct Dictionary {
-    /// It has only the reference sequences and the read groups.
-    pub header: noodles_sam::Header,
-    /// One for each sequence.
-    pub md5s: Vec<Option<u128>>,
-    pub is_sorted: bool,
-}
-
-impl Dictionary {
-    /// Fails unless the sequence of this number has an MD5.
-    pub fn ensure_md5(&self, number: usize) -> io::Result<()> {
-        match self.header.reference_sequences().get_index(number) {
-            Some((name, _)) if self.md5s[number].is_none() => {
-                Err(refusal(AlignmentError::NoChecksum(name.to_string())))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    pub fn number_of(&self, name: &[u8]) -> Option<usize> {
-        self.header.reference_sequences().get_index_of(name)
-    }
 }
 
 pub struct Reference {
@@ -200,10 +174,6 @@ impl Loader {
         }
         Ok(letters)
     }
-}
-
-fn refusal(error: AlignmentError) -> io::Error {
-    io::Error::other(Cause::Alignments(error))
 }
 
 /// A reference that is gone or forbidden is the user's to mend. After any other failure to read it, another host may succeed.

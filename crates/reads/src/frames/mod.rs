@@ -12,16 +12,22 @@ use std::io::{ErrorKind, Read};
 use std::ops::Range;
 
 pub use self::bzip2::Seal;
-use crate::compression::Codec;
-use crate::gzip::slice::{BEYOND_SLICE_BYTES, Failure};
-use crate::input::Input;
 use crate::object::Object;
+use crate::slice_failure::{BEYOND_SLICE_BYTES, Failure};
 
 /// A slice may have this much text. `xz -6` puts 24 MiB into a frame, and `pzstd -19` 32 MiB.
 pub const MOST_TEXT_BYTES: usize = 128 << 20;
 const GROWTH_BYTES: usize = 1 << 20;
 /// A search reads so far ahead at a time.
 const STEP_BYTES: u64 = 64 << 10;
+
+/// How the frames of a file are found.
+#[derive(Clone, Copy)]
+pub enum Framing<'a> {
+    Bzip2,
+    Xz(&'a xz::Index),
+    Zstd,
+}
 
 /// The size of a file's first frame.
 #[derive(Clone, Copy, Debug)]
@@ -33,13 +39,11 @@ pub struct FrameSize {
 
 impl FrameSize {
     /// Gives `None` unless the file has several frames, of which a thread has room for two.
-    pub fn of(input: &Input) -> Option<Self> {
-        let size = match input.codec() {
-            _ if input.long_window_bytes() > 0 => None,
-            Codec::Bzip2 => bzip2::first_frame(input.object()),
-            Codec::Xz => input.xz_index()?.first_frame(),
-            Codec::Zstd => zstd::first_frame(input.object()),
-            Codec::Plain | Codec::Gzip => None,
+    pub fn of(object: &Object, framing: Framing) -> Option<Self> {
+        let size = match framing {
+            Framing::Bzip2 => bzip2::first_frame(object),
+            Framing::Xz(index) => index.first_frame(),
+            Framing::Zstd => zstd::first_frame(object),
         };
         size.filter(|it| it.text_bytes <= most_text_bytes() as u64 / 2)
     }
@@ -81,16 +85,20 @@ impl Output<'_> {
 }
 
 /// Adds the text of the slice for a range of a file to `output`. `compressed` is memory for the slice's bytes.
-pub fn decode(input: &Input, range: Range<u64>, compressed: &mut Vec<u8>, output: &mut Output) -> Result<(), Failure> {
-    let object = input.object();
-    if input.codec() != Codec::Xz {
+pub fn decode(
+    object: &Object,
+    framing: Framing,
+    range: Range<u64>,
+    compressed: &mut Vec<u8>,
+    output: &mut Output,
+) -> Result<(), Failure> {
+    if !matches!(framing, Framing::Xz(_)) {
         object.announce(range.start..range.end + BEYOND_SLICE_BYTES);
     }
-    match input.codec() {
-        Codec::Bzip2 => bzip2::decode(&mut Loaded::new(object, range.start, compressed), range, output),
-        Codec::Xz => input.xz_index().ok_or(Failure::Unusual)?.decode(object, range, compressed, output),
-        Codec::Zstd => zstd::decode(&mut Loaded::new(object, range.start, compressed), range, output),
-        Codec::Plain | Codec::Gzip => unreachable!("it has no frames"),
+    match framing {
+        Framing::Bzip2 => bzip2::decode(&mut Loaded::new(object, range.start, compressed), range, output),
+        Framing::Xz(index) => index.decode(object, range, compressed, output),
+        Framing::Zstd => zstd::decode(&mut Loaded::new(object, range.start, compressed), range, output),
     }
 }
 

@@ -5,7 +5,8 @@ use std::io::Write;
 use fastrand::Rng;
 
 use super::*;
-use crate::compression::Decompressed;
+use crate::compression::{Codec, Decompressed};
+use crate::input::Input;
 use crate::window::Text;
 
 const CODECS: [Codec; 3] = [Codec::Bzip2, Codec::Xz, Codec::Zstd];
@@ -55,12 +56,18 @@ fn in_one(content: &[u8]) -> Option<Vec<u8>> {
 fn in_slices(random: &mut Rng, content: &[u8], most_slice_bytes: u64) -> Result<Vec<u8>, Failure> {
     let mut file = tempfile::NamedTempFile::new().unwrap();
     file.write_all(content).unwrap();
-    let input = Input::open(file.path()).ok().filter(|it| FrameSize::of(it).is_some()).ok_or(Failure::Unusual)?;
+    let input = Input::open(file.path()).ok().filter(|it| it.frame_size().is_some()).ok_or(Failure::Unusual)?;
     let (mut buffer, mut seals, mut start) = (Vec::new(), Vec::new(), 0);
     let mut output = Output { buffer: &mut buffer, end: 0, seals: &mut seals };
     while start < input.size() {
         let end = input.size().min(start + random.u64(1..=most_slice_bytes));
-        decode(&input, std::mem::replace(&mut start, end)..end, &mut Vec::new(), &mut output)?;
+        decode(
+            input.object(),
+            input.framing().unwrap(),
+            std::mem::replace(&mut start, end)..end,
+            &mut Vec::new(),
+            &mut output,
+        )?;
     }
     Seal::follow(0, output.seals).ok_or(Failure::Unusual)?;
     Ok(output.buffer[..output.end].to_vec())

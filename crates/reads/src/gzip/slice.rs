@@ -8,7 +8,6 @@
 //! if all slices up to some point succeed, their text is that of a decoder that started at the beginning of the file.
 
 use std::collections::VecDeque;
-use std::io;
 use std::ops::Range;
 
 use sirocco::Format;
@@ -20,21 +19,10 @@ use crate::frames::{self, Output, Seal};
 use crate::input::Input;
 use crate::limits;
 use crate::object::Object;
+use crate::slice_failure::{BEYOND_SLICE_BYTES, Failure};
 
-/// The search for the end of a slice seldom reads further than this beyond its range.
-pub const BEYOND_SLICE_BYTES: u64 = 64 << 10;
 const GROWTH_BYTES: usize = 1 << 20;
 const SEARCH_STEP_BYTES: usize = 16 << 10;
-
-/// Why a slice could not be inflated.
-#[derive(Debug)]
-pub enum Failure {
-    Unreadable(io::Error),
-    /// The file ends in the middle of a member.
-    CutOff,
-    /// The stream is damaged, or is built in a way that slices cannot handle. Only a serial decoder can tell which.
-    Unusual,
-}
 
 /// The bounds beyond which a stream is given up as unusual.
 #[derive(Clone, Copy)]
@@ -235,7 +223,13 @@ impl Slicer {
         piece.trailers.clear();
         piece.seals.clear();
         let mut output = Output { buffer: &mut piece.buffer, end: HISTORY_BYTES, seals: &mut piece.seals };
-        frames::decode(input, range, &mut self.compressed, &mut output)?;
+        frames::decode(
+            input.object(),
+            input.framing().ok_or(Failure::Unusual)?,
+            range,
+            &mut self.compressed,
+            &mut output,
+        )?;
         piece.unread = HISTORY_BYTES..output.end;
         Ok(())
     }

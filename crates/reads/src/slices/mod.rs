@@ -30,10 +30,11 @@ pub use crate::compression::Codec;
 use crate::error::Cause;
 pub use crate::frames::whole_frames;
 use crate::gzip::history::HISTORY_BYTES;
-use crate::gzip::slice::{BEYOND_SLICE_BYTES, Failure, Limits, Piece, Slicer};
+use crate::gzip::slice::{Limits, Piece, Slicer};
 use crate::input::{Input, Scratch};
 use crate::names::{Template, name_in};
 use crate::parse::{Format, Limit, Parser};
+use crate::slice_failure::{BEYOND_SLICE_BYTES, Failure};
 use crate::window::{Text, Window};
 
 /// Real compressors start a block at least every few hundred kilobytes, and slices are sized for 32 MiB of text or less.

@@ -16,7 +16,7 @@ use ureq::BodyReader;
 
 use super::request::{Version, changed, get, is_passing, may_pass, with_retries};
 use super::versions::{doubt, version_of};
-use crate::object::Remote;
+use crate::remote::Remote;
 
 const LEAST_SPAN_BYTES: u64 = 64 << 10;
 const MOST_SPAN_BYTES: u64 = 128 << 10;

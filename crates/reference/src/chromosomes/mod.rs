@@ -3,7 +3,6 @@
 mod genome;
 mod hic;
 
-use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::agp::AGP_HEADER;
 use thresh_rules::chromosomes::contacts::Ligation;
@@ -19,17 +18,7 @@ use thresh_rules::chromosomes::seeds::Seeding;
 
 use self::genome::Genome;
 use crate::Record;
-
-/// What orders the contigs.
-#[derive(Clone, Default)]
-pub struct Given {
-    /// The batches of each library of Hi-C.
-    pub libraries: Vec<Vec<Batch>>,
-    /// The genome of a relative.
-    pub relative: Option<Vec<Record>>,
-    /// Whether the contacts are written.
-    pub writes_contacts: bool,
-}
+use crate::reads::Given;
 
 /// What every correct run on the same contigs and evidence produces.
 #[derive(Clone, Debug, PartialEq, Eq)]

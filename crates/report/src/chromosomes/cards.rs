@@ -4,8 +4,8 @@ use thresh_rules::chromosomes::figures::Listed;
 
 use super::Chromosomes;
 use super::picture::draw;
+use crate::frame::sections_of;
 use crate::html::{card, table};
-use crate::page::sections_of;
 use crate::text::{self, exact};
 
 impl Chromosomes {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use thresh_rules::warning::{self, Code, Warning};
 
 use super::Chromosomes;
-use crate::page::{document, folded, time_and_place, verdict_box};
+use crate::frame::{document, folded, time_and_place, verdict_box};
 use crate::{EVALUATION_FILES, Job, job_cards, text};
 
 /// The content of its `run.json`.

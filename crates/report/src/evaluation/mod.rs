@@ -11,10 +11,8 @@ use thresh_rules::evaluation::Comparison;
 
 pub use self::discrepancies::Discrepancies;
 pub use self::figures::{EvaluatedAssembly, Evaluation, Figures};
+use crate::frame::EVALUATION_FILES;
 use crate::text::sample_name;
-
-/// The names of an evaluation's reports: for programs, and for people.
-pub const EVALUATION_FILES: [&str; 2] = ["run.json", "report.html"];
 
 /// The name and text of each report on the evaluation in `out_dir`.
 pub fn render_evaluation(

@@ -6,8 +6,8 @@ use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES, SequenceRow, Tot
 
 use super::{Evaluation, Figures};
 use crate::chart::{Axis, Chart};
+use crate::frame::{document, folded, sections_of, time_and_place, verdict_box};
 use crate::html::{card, table};
-use crate::page::{document, folded, sections_of, time_and_place, verdict_box};
 use crate::plots::{TALL, largest};
 use crate::{job_cards, text};
 

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::contacts::PairCounts;
-use super::picture::Picture;
+use super::picture::{Axis, MOST_CONTACTS, Picture, SIDE};
 use super::pieces::{AMPLE_CONTACTS_PER_MB, Depth};
-use super::relative::Kinship;
+use super::regions::Sample;
+use super::relative::{Guide, Kinship};
 use super::scaffolds::{Evidence, Section, Totals, Writer};
 use crate::warning::{Code, Warning};
 
@@ -116,5 +117,35 @@ impl Figures {
             ))
         }));
         warnings
+    }
+}
+
+impl Axis {
+    fn of_scaffolds(figures: &Figures) -> Self {
+        let listed = figures.chromosomes.iter();
+        Self::new(
+            listed.map(|it| (it.name.clone(), it.letters_before..it.letters_before + it.totals.letters)).collect(),
+        )
+    }
+}
+
+impl Picture {
+    /// An empty contact map, whose points are letters of the scaffolds. Each contact is added once, either way round.
+    pub fn contact_map(figures: &Figures) -> Self {
+        Self { axes: [(); 2].map(|()| Axis::of_scaffolds(figures)), cells: vec![0; SIDE * SIDE] }
+    }
+
+    /// An empty dot plot, whose points are a letter of the scaffolds and a position in the relative.
+    pub fn dot_plot(figures: &Figures, guides: &[Guide]) -> Self {
+        let mut longest = Vec::from_iter(guides.iter().map(|it| (it.name.clone(), it.bases.clone())));
+        longest.sort_by_key(|(_, it)| std::cmp::Reverse(it.end - it.start));
+        longest.truncate(MOST_LISTED);
+        longest.sort_by_key(|(_, it)| it.start);
+        Self { axes: [Axis::of_scaffolds(figures), Axis::new(longest)], cells: vec![0; SIDE * SIDE] }
+    }
+
+    /// The contacts that are drawn, by their positions in the contigs. It needs only the figures of the libraries.
+    pub fn sample_of_contacts(figures: &Figures) -> Sample {
+        Sample::of(MOST_CONTACTS, figures.libraries.iter().map(|it| it.distant).sum())
     }
 }

@@ -2,15 +2,13 @@
 
 use std::ops::Range;
 
-use super::figures::{Figures, MOST_LISTED};
 use super::regions::Sample;
-use super::relative::Guide;
 use super::seeds::Seeding;
 
 /// The cells along each side.
 pub const SIDE: usize = 400;
 /// About the most contacts that are drawn.
-const MOST_CONTACTS: u64 = 1 << 22;
+pub(super) const MOST_CONTACTS: u64 = 1 << 22;
 /// The same for the seeds that the contigs share with a relative.
 const MOST_DOTS: u64 = 1 << 19;
 
@@ -24,17 +22,10 @@ pub struct Axis {
 }
 
 impl Axis {
-    fn new(sequences: Vec<(String, Range<u64>)>) -> Self {
+    pub(super) fn new(sequences: Vec<(String, Range<u64>)>) -> Self {
         let mut starts = vec![0];
         sequences.iter().for_each(|(_, it)| starts.push(starts[starts.len() - 1] + it.end - it.start));
         Self { sequences, starts }
-    }
-
-    fn of_scaffolds(figures: &Figures) -> Self {
-        let listed = figures.chromosomes.iter();
-        Self::new(
-            listed.map(|it| (it.name.clone(), it.letters_before..it.letters_before + it.totals.letters)).collect(),
-        )
     }
 
     fn cell_of(&self, position: u64) -> Option<usize> {
@@ -60,25 +51,6 @@ pub struct Picture {
 }
 
 impl Picture {
-    /// An empty contact map, whose points are letters of the scaffolds. Each contact is added once, either way round.
-    pub fn contact_map(figures: &Figures) -> Self {
-        Self { axes: [(); 2].map(|()| Axis::of_scaffolds(figures)), cells: vec![0; SIDE * SIDE] }
-    }
-
-    /// An empty dot plot, whose points are a letter of the scaffolds and a position in the relative.
-    pub fn dot_plot(figures: &Figures, guides: &[Guide]) -> Self {
-        let mut longest = Vec::from_iter(guides.iter().map(|it| (it.name.clone(), it.bases.clone())));
-        longest.sort_by_key(|(_, it)| std::cmp::Reverse(it.end - it.start));
-        longest.truncate(MOST_LISTED);
-        longest.sort_by_key(|(_, it)| it.start);
-        Self { axes: [Axis::of_scaffolds(figures), Axis::new(longest)], cells: vec![0; SIDE * SIDE] }
-    }
-
-    /// The contacts that are drawn, by their positions in the contigs. It needs only the figures of the libraries.
-    pub fn sample_of_contacts(figures: &Figures) -> Sample {
-        Sample::of(MOST_CONTACTS, figures.libraries.iter().map(|it| it.distant).sum())
-    }
-
     /// The shared seeds that are drawn, by their two sites.
     pub fn sample_of_dots(contig_bases: u64) -> Sample {
         Sample::of(MOST_DOTS, contig_bases / Seeding::for_relative().one_in as u64)

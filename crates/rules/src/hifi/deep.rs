@@ -10,27 +10,10 @@ use super::overlaps::{is_periodic, support};
 use super::seeds::{AMPLE_DEPTH, Counted};
 use super::{Depth, Match, ReadId, Round, Thinning};
 
-/// So many of its hot seeds are tried.
-const HOT_SEEDS: usize = 4;
-
 /// The weight of a read once its molecule is thinned from one depth to another, or to under twice that. Most get 0.
 pub(super) fn thinned(read: ReadId, from: u32, to: u32) -> u32 {
     let weight = (from / to).max(1);
     if mix(u64::from(read) << 32 | u64::from(weight)).is_multiple_of(weight.into()) { weight } else { 0 }
-}
-
-/// The hot seeds to try, from one end of a read to the other, if it may be of a deep molecule. A read of a tandem array is not, since
-/// the differences among its units place it.
-pub(super) fn hot_seeds(counted: &[Counted], depth: Depth) -> Vec<Counted> {
-    let hot = Vec::from_iter(counted.iter().copied().filter(|it| depth.is_hot(it.count)));
-    if hot.len() < HOT_SEEDS || 5 * hot.len() < 2 * counted.len() {
-        return Vec::new();
-    }
-    let mut keys = Vec::from_iter(hot.iter().map(|it| (it.seed.key, it.seed.at & 1)));
-    keys.sort_unstable();
-    keys.dedup();
-    let tried = (0..HOT_SEEDS).map(|number| hot[number * (hot.len() - 1) / (HOT_SEEDS - 1)]);
-    tried.filter(|_| 10 * keys.len() > 9 * hot.len()).collect()
 }
 
 /// The depth of the molecule that a read of so many tokens is of, if the partners of its hot seeds span it.

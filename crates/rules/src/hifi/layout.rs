@@ -6,7 +6,6 @@ use std::ops::Range;
 use super::Vertex;
 use super::graph::Graph;
 use super::overlaps::Arc;
-use super::places::Beside;
 use crate::{Haplotypes, Options};
 
 /// A path of fewer reads than this, with those that they contain, is left out.
@@ -137,4 +136,13 @@ impl Graph {
             beside,
         }
     }
+}
+
+/// Where an end of an alternate would lie in a read of another draft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Beside {
+    /// The read, on the strand of the alternate.
+    pub vertex: Vertex,
+    /// The compressed bases from its start.
+    pub offset: i64,
 }

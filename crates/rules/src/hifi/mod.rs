@@ -26,7 +26,6 @@ mod figures;
 pub mod graph;
 pub mod layout;
 pub mod overlaps;
-mod pieces;
 pub mod places;
 pub mod purge;
 pub mod seeds;

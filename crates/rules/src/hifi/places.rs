@@ -5,20 +5,11 @@
 
 use foldhash::HashMap;
 
-use super::layout::{Draft, positions};
-use super::{COMPRESSED_PERCENT, HEADER_K, Vertex};
+use super::layout::{Beside, Draft, positions};
+use super::{COMPRESSED_PERCENT, HEADER_K};
 use crate::UnitigEnd;
 use crate::alternates::Origin;
 use crate::format::Visit;
-
-/// Where an end of an alternate would lie in a read of another draft.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Beside {
-    /// The read, on the strand of the alternate.
-    pub vertex: Vertex,
-    /// The compressed bases from its start.
-    pub offset: i64,
-}
 
 fn tile_id(draft: u32, tile: usize) -> u64 {
     u64::from(draft) << 24 | tile as u64

@@ -161,7 +161,7 @@ impl Depth {
         best.extend([usable.iter().find(is_good), usable.iter().rfind(is_good)].into_iter().flatten());
         // Only some of a hot seed's places are listed, so its overlaps would lack their rivals.
         if round.thinning != Thinning::Never {
-            best.extend(super::deep::hot_seeds(counted, self));
+            best.extend(hot_seeds(counted, self));
         }
         best.sort_unstable_by_key(|it| (it.count, it.seed.at));
         best.dedup();
@@ -188,4 +188,21 @@ impl Depth {
         partners.truncate(most);
         [partners, hot].concat().concat()
     }
+}
+
+/// So many of its hot seeds are tried.
+const HOT_SEEDS: usize = 4;
+
+/// The hot seeds to try, from one end of a read to the other, if it may be of a deep molecule. A read of a tandem array is not, since
+/// the differences among its units place it.
+pub(super) fn hot_seeds(counted: &[Counted], depth: Depth) -> Vec<Counted> {
+    let hot = Vec::from_iter(counted.iter().copied().filter(|it| depth.is_hot(it.count)));
+    if hot.len() < HOT_SEEDS || 5 * hot.len() < 2 * counted.len() {
+        return Vec::new();
+    }
+    let mut keys = Vec::from_iter(hot.iter().map(|it| (it.seed.key, it.seed.at & 1)));
+    keys.sort_unstable();
+    keys.dedup();
+    let tried = (0..HOT_SEEDS).map(|number| hot[number * (hot.len() - 1) / (HOT_SEEDS - 1)]);
+    tried.filter(|_| 10 * keys.len() > 9 * hot.len()).collect()
 }

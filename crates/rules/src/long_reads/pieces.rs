@@ -7,10 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::Survey;
 use super::placing::{Placement, Read};
 use super::seeds::ANCHOR_BASES;
+use super::survey::TELLING_SPAN;
 use crate::UnitigEnd;
 
-/// A read that strays after fewer bases than this may be of another copy of a repeat.
-pub(super) const TELLING_SPAN: i32 = 700;
 /// One that strays on one side makes a join on the other only if it has more bases than this in the piece.
 const TRUSTED_SPAN: i32 = 5000;
 /// The pairs seldom make a misjoin across a longer repeat than this.

@@ -8,7 +8,6 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 
-use super::Survey;
 use super::seeds::{ANCHOR_BASES, ANCHOR_SPACING};
 use crate::UnitigEnd;
 
@@ -190,15 +189,15 @@ pub(super) fn hits_and_anchors((chain, expected): &(Chain, Expected)) -> [usize;
     [chain.hits.len() - 2, expected.within.max(chain.hits.len()) - 2]
 }
 
-/// Gives the placements of a read. `survey` has the chains of all reads.
-pub fn place(read: Read, chains: &[(Chain, Expected)], survey: &Survey) -> Vec<Placement> {
+/// Gives the placements of a read. `usual` is the [survival](super::Survey::survival) in the chains of all reads.
+pub fn place(read: Read, chains: &[(Chain, Expected)], usual: usize) -> Vec<Placement> {
     // A read of a repeat that the contigs lack looks like a poor read of another copy. So it is judged by its best chain, and none
     // is excused for being far below the rest.
     let best =
         chains.iter().map(hits_and_anchors).max_by_key(|[hits, anchors]| 1000 * hits / (anchors + UNSEEN_MISSES));
     let [hits, anchors] = best.unwrap_or_default();
     let own = 1000 * hits / anchors.max(1);
-    let survival = own.clamp(survey.survival() * POOREST_PERCENT / 100, survey.survival());
+    let survival = own.clamp(usual * POOREST_PERCENT / 100, usual);
     let read = Read { missed: 1000 - own as u16, ..read };
     let is_fair = |(chain, expected): &&(Chain, Expected)| {
         let anchors = if chain.span() >= SELF_SUFFICIENT_SPAN { expected.within } else { expected.all };

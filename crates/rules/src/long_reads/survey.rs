@@ -4,7 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::pieces::TELLING_SPAN;
 use super::placing::{Chain, Expected, Placement, hits_and_anchors, is_surveyed};
 use super::seeds::ANCHOR_BASES;
 use crate::pairs::PairRules;
@@ -23,6 +22,9 @@ const LEAST_SHARED_PERCENT: u128 = 67;
 const LEAST_SHARED_PERCENT_IF_INBRED: u128 = 95;
 /// Shorter contigs have too few surveyed anchors to show that.
 const LEAST_SURVEYED_BASES: u64 = 100_000;
+
+/// A read that strays after fewer bases than this may be of another copy of a repeat.
+pub(super) const TELLING_SPAN: i32 = 700;
 
 /// Totals over some reads and contigs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,7 +132,7 @@ impl Survey {
     }
 
     /// The thousandths of the anchors that errors and the other haplotype leave in a read.
-    pub(super) fn survival(&self) -> usize {
+    pub fn survival(&self) -> usize {
         (1000 * self.hits / self.anchors.max(1)) as usize
     }
 

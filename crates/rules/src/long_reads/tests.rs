@@ -104,7 +104,7 @@ fn a_short_contig_takes_only_some_hundred_of_the_reads_of_an_enriched_locus() {
     let chain = Chain { entry: UnitigEnd::both(0)[0], hits: anchors.iter().map(|&at| [at; 2]).collect() };
     let [few, many] = [400, 20_000].map(|reads| {
         let chains = [(chain.clone(), chain.extent(1200).expected(&anchors, reads))];
-        (0..reads).flat_map(|_| place(Read::new(&random(rng, 1200), 0), &chains, &Survey::default())).count()
+        (0..reads).flat_map(|_| place(Read::new(&random(rng, 1200), 0), &chains, Survey::default().survival())).count()
     });
     assert!(few == 400 && (250..600).contains(&many), "{few} and {many}");
 }

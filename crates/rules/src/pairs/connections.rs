@@ -5,7 +5,7 @@
 
 use super::consensus::{ReadCounts, Stop};
 use super::paths::LONGEST_SMALL_INDEL;
-use super::routes::Branch;
+use super::routes::{Branch, Connection};
 use super::{Depth, Hit, PairRules, Route};
 use crate::{Coverage, UnitigEnd};
 
@@ -37,29 +37,6 @@ const KMERS_PER_PROBE: i32 = 4;
 /// The most substitutions between two anchors of different haplotypes where they overlap. More show an indel, at which
 /// the two cannot be spliced.
 const MOST_ALLELES_IN_OVERLAP: usize = 3;
-
-/// The evidence of one extension that an end is followed by another anchor.
-///
-/// Connections are ordered so that those to one neighbour are together, and the most reliable of them comes first. That
-/// one gives the sequence in between. Both ends of a connection put it in the same place among the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Connection {
-    /// The end by which the neighbour is entered.
-    pub neighbour: UnitigEnd,
-    /// The number of the neighbour's k-mers, up to a limit.
-    pub kmers: u16,
-    /// Whether the extension differs from one of the two anchors where it leaves the first or enters the second. If
-    /// that is an indel, the gap is wrong by its length.
-    pub is_inexact: bool,
-    /// Where in the extension the first of the two anchors ends.
-    pub offset: i32,
-    /// The end whose extension it is.
-    pub source: UnitigEnd,
-    /// The number of bases between the two anchors. It is negative if they overlap.
-    pub gap: i32,
-    /// The depth of the neighbour.
-    pub depth: Depth,
-}
 
 /// A connection as each of its two ends sees it: first the one that the extension leaves by.
 pub type BothSides = [(UnitigEnd, Connection); 2];

@@ -90,7 +90,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::alleles::Bubble;
 pub use self::anchors::{Depth, DepthSurvey, Position};
-pub use self::connections::{BothSides, ConnectedEnd, Connection, Role, Verdict, first_to_each};
+pub use self::connections::{BothSides, ConnectedEnd, Role, Verdict, first_to_each};
 pub use self::gc_bias::{GcBias, GcBin};
 pub use self::index::{FINGERPRINT_BITS, MIDDLE_BASES, fingerprint, is_indexed, middle_start};
 pub use self::inserts::{CoarseSample, InsertSample, Inserts, LONGEST_INSERT, Room, SHORT_MATE_SEED, Unusable};
@@ -99,7 +99,7 @@ pub use self::paths::{
 };
 pub use self::placement::{LONGEST_READ, MIDDLE_KMERS, Placement, SEARCHED_KMERS, middle_kmers, needs_last_kmer};
 pub use self::recruit::{Recruit, SIGNATURE_BASES, Signature};
-pub use self::routes::{ROUTING_HOPS, Route, TOLD_ANCHORS};
+pub use self::routes::{Connection, ROUTING_HOPS, Route, TOLD_ANCHORS};
 pub use self::written::FLANK_BASES;
 
 /// The thresholds by which pairs are used on one graph. They come from [`DepthSurvey::rules`].

@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 
 use thresh_dna::mix;
 
-use super::{Connection, Depth, LONGEST_INSERT, PairRules, Position};
+use super::{Depth, LONGEST_INSERT, PairRules, Position};
 use crate::UnitigEnd;
 
 /// The hops that are taken once the extensions are final. Repeats are set aside between each two of these runs.
@@ -122,6 +122,29 @@ impl PairRules {
     pub fn route(&self, end: UnitigEnd, by: &Connection, beyond: Route) -> Route {
         Route(*self.branch(end, by, beyond).0.first_chunk().expect("a branch is longer than a route"))
     }
+}
+
+/// The evidence of one extension that an end is followed by another anchor.
+///
+/// Connections are ordered so that those to one neighbour are together, and the most reliable of them comes first. That
+/// one gives the sequence in between. Both ends of a connection put it in the same place among the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Connection {
+    /// The end by which the neighbour is entered.
+    pub neighbour: UnitigEnd,
+    /// The number of the neighbour's k-mers, up to a limit.
+    pub kmers: u16,
+    /// Whether the extension differs from one of the two anchors where it leaves the first or enters the second. If
+    /// that is an indel, the gap is wrong by its length.
+    pub is_inexact: bool,
+    /// Where in the extension the first of the two anchors ends.
+    pub offset: i32,
+    /// The end whose extension it is.
+    pub source: UnitigEnd,
+    /// The number of bases between the two anchors. It is negative if they overlap.
+    pub gap: i32,
+    /// The depth of the neighbour.
+    pub depth: Depth,
 }
 
 #[cfg(test)]

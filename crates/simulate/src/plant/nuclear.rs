@@ -18,8 +18,8 @@ use std::ops::Range;
 
 use super::{append_words, random_word};
 use crate::Recipe;
-use crate::genome::{RepeatCopy, satellite_arrays};
 use crate::random::{Binomial, Rng};
+use crate::repeats::{RepeatCopy, satellite_arrays};
 use crate::strand::reverse_complement_in_place;
 use crate::words::{SATELLITE_AGE, WORD_BASES, substitute};
 

@@ -2,19 +2,15 @@
 //! that the score states. Scores are binned like a NovaSeq's. They fall along the read, are lower in the second mate,
 //! and are far lower in one read out of ten, so errors cluster as they do in real reads.
 
-use std::ops::RangeInclusive;
-
 use crate::random::Rng;
 use crate::read::Read;
+use crate::recipe::ERROR_RATES;
 
 /// Each score as a letter of FASTQ, with its probability of error. They are Q11, Q25 and Q37.
 const LOW: (u8, f64) = (b',', 0.079_43);
 const MIDDLE: (u8, f64) = (b':', 0.003_162);
-const HIGH: (u8, f64) = (b'F', 0.000_2);
+const HIGH: (u8, f64) = (b'F', *ERROR_RATES.start());
 const MIDDLE_PER_LOW: f64 = 3.0;
-
-/// The mean rates of error that these three scores can give.
-pub const ERROR_RATES: RangeInclusive<f64> = HIGH.1..=0.01;
 
 /// Gives a perfect read its scores and its errors. `mate` is 0 or 1.
 pub fn miscall_by_quality(read: &mut Read, mate: usize, error_rate: f64, rng: &mut Rng) {

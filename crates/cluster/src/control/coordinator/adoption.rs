@@ -11,15 +11,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::early_losses;
-use super::roster::{Follower, Roster};
+use super::roster::{Follower, Roster, early_losses};
 use super::succession::{self, Lack, Rivals};
-use crate::config::FolderBeside;
-use crate::control::discovery::wait_for_silent_nodes;
+use crate::control::poll::wait_for_silent_nodes;
 use crate::likeness::Likeness;
 use crate::protocol::job_state::{Command, JobManifest, Mending, Outcome};
 use crate::protocol::messages::{GATHERING, Hello, Phase};
 use crate::source::{Declared, Source, SourceKind, hash_of, list_numbers};
+use crate::spec::FolderBeside;
 
 #[derive(Default)]
 pub(super) struct Adoption {

@@ -21,7 +21,6 @@ mod admission;
 mod adoption;
 mod blame;
 mod deadline;
-mod early_losses;
 mod events;
 mod holdups;
 mod inputs;

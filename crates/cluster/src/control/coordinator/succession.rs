@@ -25,13 +25,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::roster::{Follower, Roster, epochs_that_have_met};
-use crate::config::FolderBeside;
 use crate::control::majority::Electorate;
 use crate::protocol::holdings::have_all_reads;
 use crate::protocol::job_state::{JobManifest, Process, Stop};
 use crate::protocol::messages::Past;
 use crate::protocol::view::{View, all_but};
 use crate::source::{hash_of, list_numbers, runs_of};
+use crate::spec::FolderBeside;
 
 const UNREAD: &str = "cannot use their state folders, which may hold reads of a stream; repair those disks, or if all \
                       that is there is lost, remove those folders, give those nodes another --state-dir, or name them with --gone";

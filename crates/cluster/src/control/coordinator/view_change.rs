@@ -17,11 +17,11 @@ use thresh_report::Fault;
 use super::admission::{doubt_under_force, has_other_job, refusal};
 use super::succession::{Lack, Right, Rivals};
 use super::{Coordinator, succession};
-use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
 use crate::protocol::messages::{Phase, State};
 use crate::protocol::view::{Spread, View, next_epoch};
 use crate::source::list_numbers;
+use crate::spec::host_part;
 
 /// A few newcomers interrupt the saving of the reads if the job is likely to end this much sooner with them.
 const SECONDS_WORTH_AN_EPOCH: f64 = 10.0;

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::config::{Location, host_part};
 use crate::protocol::raft::VoterId;
 use crate::source::hash_of;
+use crate::spec::{Location, host_part};
 
 /// The nodes that are expected to found a new job's first group, on as many hosts as there are.
 pub(crate) fn seeds(peers: &[String]) -> Vec<usize> {

@@ -37,7 +37,7 @@ use thresh_exchange::{Result, Scheduler, Urgency};
 pub(crate) use self::copies::IncomingCopies;
 use self::file::{Name, Tally, Writer};
 use self::survey::{Description, Held, survey};
-use super::context::{Member, NodeContext};
+use super::context::Member;
 use crate::platform::Disk;
 use crate::source::hash_of;
 use crate::store::replicator::Replicator;
@@ -68,8 +68,13 @@ pub(super) struct DiskCheckpoints<'a> {
 
 impl<'a> DiskCheckpoints<'a> {
     /// Returns once suppliers have handed over the parts that only they hold. The whole team must call this.
-    pub fn open(member: &'a Member, node: &'a NodeContext, replicator: &'a Arc<Replicator>) -> Result<Self> {
-        let (disk, scheduler, incoming) = (&node.disk, &node.scheduler, &node.incoming_copies);
+    pub fn open(
+        member: &'a Member,
+        disk: &'a Arc<dyn Disk>,
+        scheduler: &'a Arc<dyn Scheduler>,
+        incoming: &'a Arc<IncomingCopies>,
+        replicator: &'a Arc<Replicator>,
+    ) -> Result<Self> {
         let (mut found, team_id) = survey(&member.team, &**disk, member.unique_id)?;
         let ((on_disk, in_use, writers), latest_version) = (Default::default(), team_id.into());
         let checkpoints =

@@ -7,10 +7,11 @@ use thresh_exchange::{Result, Team};
 use thresh_transport::SendBuffer;
 
 use super::JobUpdates;
-use crate::config::{Config, Location};
+use crate::config::Config;
 use crate::protocol::copies::Redundancy;
 use crate::protocol::view::View;
 use crate::source::{Source, hash_of};
+use crate::spec::Location;
 use crate::store::Store;
 use crate::store::placement::{Origin, Placement};
 

@@ -2,7 +2,6 @@
 
 mod job_updates;
 mod member;
-mod node;
 mod phases;
 mod publication;
 mod query_index;
@@ -11,9 +10,8 @@ mod step_log;
 
 pub(crate) use self::job_updates::JobUpdates;
 pub(crate) use self::member::Member;
-pub(crate) use self::node::NodeContext;
 pub(crate) use self::phases::Phases;
 pub(crate) use self::publication::{FileVersion, OutState, Outline, Publication, PublishedFile};
 pub(crate) use self::query_index::QueryIndex;
 pub(crate) use self::run_stats::{RunStats, resources_used};
-pub(crate) use self::step_log::StepLog;
+pub(crate) use self::step_log::{Counters, StepLog};

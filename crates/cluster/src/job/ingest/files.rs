@@ -5,15 +5,16 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use thresh_assembly::TailCache;
 use thresh_exchange::{Interrupted, Result};
-use thresh_reads::{Batch, InputError, OpenInputs, Scratch, Stamper};
+use thresh_reads::{Batch, InputError, OpenInputs, Scratch, Stamper, Summary};
+use thresh_rules::library::GivenAs;
 use thresh_slices::AccessPoints;
 
 use super::assign::ReadTask;
 use super::batch_writer::BatchWriter;
 use super::inventory::BatchInventory;
-use super::late_readers::OwnBatches;
 use super::read_failures::ReadFailures;
 use super::rereading::Rereading;
 use super::whole::{WholeReader, estimate_batches};
@@ -21,7 +22,8 @@ use crate::config::Config;
 use crate::control::progress::Reporter;
 use crate::job::context::Member;
 use crate::platform::Observer;
-use crate::source::{BatchId, Declared, Source, SourceId, SourceKind};
+use crate::source::{BatchId, BatchVersion, Declared, Source, SourceId, SourceKind};
+use crate::store::Store;
 use crate::store::placement::Placement;
 
 /// The sources, and the means of saving their batches. A source is given by its index.
@@ -223,5 +225,22 @@ impl thresh_slices::Node for SliceNode<'_> {
 
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {
         self.reader.save(&self.reader.placement_for_slices, self.sliced[lane], ordinal, batch)
+    }
+}
+
+/// The batches that a member has saved in one reading, in that order.
+#[derive(Default)]
+pub(super) struct OwnBatches(pub Mutex<Vec<(BatchVersion, GivenAs)>>);
+
+impl OwnBatches {
+    pub fn add(&self, version: BatchVersion, given_as: GivenAs) {
+        self.0.lock().push((version, given_as));
+    }
+
+    /// Their number, and their totals.
+    pub fn totals(&self, store: &Store) -> (usize, Summary) {
+        let (mut total, versions) = (Summary::default(), self.0.lock().clone());
+        versions.iter().filter_map(|it| store.summary(it.0)).for_each(|it| total.merge(&it));
+        (versions.len(), total)
     }
 }

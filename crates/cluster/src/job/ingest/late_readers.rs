@@ -10,20 +10,17 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use thresh_assembly::{EarlyStart, HeadStart};
 use thresh_exchange::{Result, Sink, Team};
-use thresh_reads::Summary;
 use thresh_rules::CENTRE_LENGTH;
-use thresh_rules::library::GivenAs;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
 
 use super::assign::{Assignment, ReadTask};
-use super::files::FileReader;
+use super::files::{FileReader, OwnBatches};
 use super::outlook::{Outlook, Standing};
 use super::{Ingest, Reads};
-use crate::source::{BatchVersion, Source};
+use crate::source::Source;
 use crate::store::Store;
 use crate::task::Task;
 
@@ -31,23 +28,6 @@ use crate::task::Task;
 const READERS_PER_LATE_ONE: usize = 5;
 /// The bins wait in memory while the piles are gathered, so the job must have room for so many times its reads.
 const ROOM: f64 = 1.5;
-
-/// The batches that a member has saved in one reading, in that order.
-#[derive(Default)]
-pub(super) struct OwnBatches(Mutex<Vec<(BatchVersion, GivenAs)>>);
-
-impl OwnBatches {
-    pub fn add(&self, version: BatchVersion, given_as: GivenAs) {
-        self.0.lock().push((version, given_as));
-    }
-
-    /// Their number, and their totals.
-    fn totals(&self, store: &Store) -> (usize, Summary) {
-        let (mut total, versions) = (Summary::default(), self.0.lock().clone());
-        versions.iter().filter_map(|it| store.summary(it.0)).for_each(|it| total.merge(&it));
-        (versions.len(), total)
-    }
-}
 
 /// A head start whose batches have no numbers yet.
 pub(super) struct Begun(HeadStart, OwnBatches);

@@ -213,7 +213,7 @@ fn exchange<T: Serialize + DeserializeOwned>(
 mod tests {
     use super::Verdict::{Forget, HeldBy};
     use super::*;
-    use crate::config::Location;
+    use crate::spec::Location;
     use crate::store::placement::Origin;
 
     #[test]

@@ -8,12 +8,13 @@ use thresh_files::{Drafts, Entry};
 
 use super::folders::Folders;
 use super::manifest::{Manifest, text_of};
-use crate::config::{Config, Location};
+use crate::config::Config;
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member, OutState};
 use crate::out;
 use crate::protocol::job_state::{Outcome, STOPPED};
 use crate::provenance::Provenance;
+use crate::spec::Location;
 
 /// What is published beside the large results, and what the log says then.
 pub(super) struct SmallFiles<'a> {

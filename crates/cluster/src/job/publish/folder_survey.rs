@@ -10,8 +10,8 @@ use thresh_graph::Text;
 use super::folder::OutFolder;
 use super::folders::{Folders, further_of};
 use super::routes::holders_of_part;
-use crate::config::Location;
 use crate::source::Source;
+use crate::spec::Location;
 
 impl Folders {
     /// The whole team must call this. Afterwards only the publishers have a private folder. Those are made before any

@@ -1,7 +1,7 @@
 //! Which members share an output folder, and who publishes in each. A [survey](super::folder_survey) finds that out.
 
-use crate::config::Location;
 use crate::protocol::copies::Redundancy;
+use crate::spec::Location;
 
 pub(super) struct Folders {
     /// For each rank that has an output folder, the lowest rank that shares it. That is the folder's publisher.

@@ -20,7 +20,7 @@ use thresh_graph::Text;
 use super::checksum::{self, combined};
 use super::folder::OutFolder;
 use super::routes::Route;
-use crate::config::Location;
+use crate::spec::Location;
 
 /// What a member tells the others of its range of one result, once all that it has written is synced.
 #[derive(Clone, Serialize, Deserialize)]

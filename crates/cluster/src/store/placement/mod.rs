@@ -11,8 +11,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::config::Location;
 use crate::protocol::copies::Redundancy;
+use crate::spec::Location;
 
 /// No member sends its copies to more nodes than this.
 const MOST_PARTNERS: usize = 16;

@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 use foldhash::HashMap;
 
 use super::draft::Draft;
-use super::ends::{Pass, Way};
 use super::layout::{Layout, Scaffold};
 use super::territories::Territories;
 use super::wings::Wings;
+use super::{Pass, Way};
 use crate::chromosomes::decay::Window;
 
 /// So many joins of each scaffold are judged, of those with less than this share of the gain of a true one.

@@ -4,11 +4,9 @@
 //! two telomeres may have as much. But a telomere touches all others alike, whereas the end of a broken chromosome has one partner,
 //! or two. And only a true join has [wings](super::wings).
 
-use super::Expected;
-use super::audit::Audit;
 use super::layout::Layout;
 use super::wings::Wings;
-use crate::chromosomes::decay::{Decay, Window};
+use super::{Expected, Pass, Way};
 use crate::ends::UnitigEnd as End;
 
 /// Two ends with fewer contacts are not joined.
@@ -25,26 +23,6 @@ const STRONG_WINGS: f64 = 0.3;
 const WEAK_RATIO: f64 = 0.05;
 const WEAK_OVER_RIVAL: f64 = 1.7;
 const WEAK_WINGS: f64 = 0.4;
-
-/// Which joins a pass may make.
-#[derive(Clone, Copy)]
-pub(super) struct Pass<'a> {
-    pub window: Window,
-    pub decay: &'a Decay,
-    /// Shorter scaffolds take no part.
-    pub least_len: i64,
-    /// The N50 of the scaffolds before their weak joins were cut.
-    pub typical_len: i64,
-    /// What else is known, once there is a draft of the chromosomes.
-    pub audit: Option<&'a Audit>,
-}
-
-/// Two ends, and how well their contacts fit a join.
-#[derive(Clone, Copy)]
-pub(super) struct Way {
-    pub score: f64,
-    pub ends: [End; 2],
-}
 
 /// The gain and the number of the contacts between each end of one scaffold and each end of another.
 type Between = [(i64, u32); 4];

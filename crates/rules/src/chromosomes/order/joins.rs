@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::ends::{Pass, Way};
 use super::layout::{Layout, Scaffold, reverse};
+use super::{Pass, Way};
 use crate::chromosomes::decay::{Decay, Window};
 use crate::ends::UnitigEnd as End;
 

@@ -29,10 +29,12 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use self::audit::Audit;
 use self::layout::Layout;
 use super::Contact;
 use super::decay::{Decay, Distances, Window};
 use super::pieces::Depth;
+use crate::ends::UnitigEnd as End;
 
 /// About the most memory that [`order`] takes for each contact.
 pub const BYTES_PER_CONTACT: usize = 80;
@@ -202,4 +204,24 @@ impl Expected {
     fn least_over(self, times_chance: f64) -> f64 {
         LEAST_RATIO * self.gain + times_chance * self.by_chance
     }
+}
+
+/// Which joins a pass may make.
+#[derive(Clone, Copy)]
+struct Pass<'a> {
+    pub window: Window,
+    pub decay: &'a Decay,
+    /// Shorter scaffolds take no part.
+    pub least_len: i64,
+    /// The N50 of the scaffolds before their weak joins were cut.
+    pub typical_len: i64,
+    /// What else is known, once there is a draft of the chromosomes.
+    pub audit: Option<&'a Audit>,
+}
+
+/// Two ends, and how well their contacts fit a join.
+#[derive(Clone, Copy)]
+struct Way {
+    pub score: f64,
+    pub ends: [End; 2],
 }

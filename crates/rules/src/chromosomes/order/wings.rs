@@ -6,7 +6,7 @@
 
 use foldhash::HashMap;
 
-use super::ends::Pass;
+use super::Pass;
 use super::layout::Layout;
 use crate::ends::UnitigEnd as End;
 

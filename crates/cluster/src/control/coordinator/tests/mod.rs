@@ -10,12 +10,12 @@ use thresh_exchange::Routing;
 use thresh_rules::Options;
 
 use super::*;
-use crate::config::{JobSpec, Location};
 use crate::pairing::Pairing;
 use crate::protocol::job_state::{JobManifest, Link, Outcome, Success};
 use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Past, Phase, Report, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
 use crate::source::{Declared, SourceKind};
+use crate::spec::{JobSpec, Location};
 
 const NODES: usize = 4;
 const PAUSE_LIMIT: Duration = Duration::from_secs(100);

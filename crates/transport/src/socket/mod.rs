@@ -3,6 +3,9 @@
 //! rustls reads 4 KiB at a time, which would cost one system call for every 4 KiB. This socket reads further ahead into
 //! a buffer. It frees the buffer whenever no more data is waiting, so an idle connection holds no memory.
 
+pub(crate) mod kernel_view;
+pub(crate) mod send_buffer;
+
 use std::any::Any;
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::fd::AsRawFd;
@@ -188,7 +191,7 @@ pub(crate) mod tests {
     use tokio::io::AsyncWriteExt;
 
     use super::*;
-    use crate::send_buffer::socket_of;
+    use crate::socket::send_buffer::socket_of;
     use crate::{Endpoint, Secret};
 
     pub async fn connected_ends() -> [Stream; 2] {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::buckets::Buckets;
+use super::Buckets;
 use crate::pool::Pool;
 
 /// What precedes some records in a group: their bucket, its generation, and their bytes.

@@ -6,9 +6,11 @@
 //!
 //! Tiny writes would be slow, so a bucket that has no chunk large enough to be a write buffer gets one even from a full
 //! pool. Together these buffers take at most a quarter of the pool, or one disk block each. They are not evicted until the
-//! buckets are [sealed](Buckets::seal). Buckets that are too many for that spill in [groups](crate::groups).
+//! buckets are [sealed](Buckets::seal). Buckets that are too many for that spill in [groups](crate::buckets::groups).
 //!
 //! Tasks are expected to read the buckets in ascending order. Each read therefore asks the disk for a later bucket too.
+
+mod groups;
 
 use std::io;
 use std::panic::Location;
@@ -19,8 +21,8 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use thresh_dna::prefetch;
 
+use self::groups::{Group, Groups};
 use crate::file::Extent;
-use crate::groups::{Group, Groups};
 use crate::ledger::Origin;
 use crate::pages::SMALL_PAGE;
 use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};

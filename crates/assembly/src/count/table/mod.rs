@@ -1,5 +1,7 @@
 //! One node's part of the k-mer table, and the order of the steps by which the team fills it.
 
+mod sealing;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -10,6 +12,7 @@ use thresh_graph::{Compactor, Fragments};
 use thresh_rules::{Options, RoundSpec, Rules};
 use thresh_table::{Plan, Shard, Tally};
 
+use self::sealing::Sealing;
 use super::early::Scatter;
 use super::inbox::Inbox;
 use super::input::Input;
@@ -18,13 +21,12 @@ use super::notes::Notes;
 use super::placement::{self, InboxInventory, Inventory, ShardSource};
 use super::scatter::{self, Deliveries};
 use super::seal::{Sealed, Sealer};
-use super::sealing::Sealing;
 use super::waves::WAVE_OF_SHARD;
 use super::{pace, sample, saved};
+use crate::checkpoint::digest;
 use crate::context::Context;
 use crate::progress::Phase;
 use crate::saved_tasks::SavedTasks;
-use crate::stage::digest;
 
 /// One node's part of the k-mer table.
 #[derive(Default)]

@@ -1,19 +1,22 @@
 //! Which processes are alive, which of them are the team, and what each has last said. All other parts read this.
 
+pub(super) mod early_losses;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use thresh_report::Fault;
 
-use super::early_losses::{EarlyLosses, find_first_processes};
+use self::early_losses::{EarlyLosses, find_first_processes};
 use super::inputs::Inputs;
-use crate::config::{Config, FolderBeside};
+use crate::config::Config;
 use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process, Touched, hosts_in};
 use crate::protocol::messages::{Effort, Heartbeat, Hello, Past, Phase, Report, State, heartbeat_interval};
 use crate::protocol::view::View;
 use crate::source::{Declared, SourceKind, hash_of, list_numbers};
+use crate::spec::FolderBeside;
 
 /// TCP sends a lost packet again after this time at the earliest, if no other follows it.
 const RETRANSMISSION: Duration = Duration::from_millis(200);

@@ -15,11 +15,11 @@ use thresh_graph::Compactor;
 use thresh_table::{Bins, Counter, Plan};
 use tokio::time::Instant;
 
-use super::inbox::Inbox;
-use super::seal::Sealer;
-use super::table::Table;
-use super::waves::Held;
+use super::Table;
 use crate::context::Context;
+use crate::count::inbox::Inbox;
+use crate::count::seal::Sealer;
+use crate::count::waves::Held;
 use crate::progress::Phase;
 
 pub(super) struct Sealing<'a, const W: usize> {

@@ -13,10 +13,10 @@ use thresh_rules::library::GivenAs;
 use thresh_rules::long_reads::LongReads;
 use thresh_rules::{Options, hifi};
 
-use crate::context::Context;
-use crate::hifi::choice::are_better_alone;
+use super::Context;
+use super::hifi_choice::are_better_alone;
+use crate::checkpoint::digest;
 use crate::reads::{BatchStore, Lane, Reads};
-use crate::stage::digest;
 
 /// The totals of some reads, by the number of their lane.
 type LaneTotals = BTreeMap<usize, Summary>;

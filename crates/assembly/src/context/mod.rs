@@ -1,5 +1,8 @@
 //! Everything that a stage is given besides its input.
 
+pub(crate) mod hifi_choice;
+pub(crate) mod roles;
+
 use std::fmt::Debug;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -8,11 +11,11 @@ use thresh_pairs::Total;
 use thresh_reads::Batch;
 use thresh_rules::Options;
 
+use self::roles::SplitReads;
 use crate::checkpoint::Checkpoints;
 use crate::memory::Workload;
 use crate::progress::{Phase, Progress};
 use crate::reads::Reads;
-use crate::roles::SplitReads;
 
 /// What one node has to work with, for as long as its team lasts.
 pub struct Context<'a> {

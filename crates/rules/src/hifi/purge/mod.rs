@@ -3,12 +3,14 @@
 //! The [alleles](super::alleles) of neighbouring sections make *runs*. Those that depths and third copies show to be of
 //! the other haplotype are [cut out](super::pieces).
 
+mod pieces;
+
 use std::cmp::Reverse;
 
+use self::pieces::Pieces;
 use super::COMPRESSED_PERCENT;
 use super::alleles::{Allele, SECTION};
 use super::layout::{Draft, Member, positions, quantile};
-use super::pieces::Pieces;
 use crate::{Haplotypes, Options};
 
 /// Haplotypes differ by insertions of up to so many compressed bases.

@@ -10,13 +10,10 @@ use thresh_pool::Pool;
 use thresh_reads::Stamper;
 use tokio::sync::watch;
 
-use super::publication::{OutState, Publication};
-use super::query_index::QueryIndex;
-use super::run_stats::RunStats;
-use super::step_log::Counters;
+use super::context::{Counters, OutState, Publication, QueryIndex, RunStats};
+use super::{IncomingCopies, LatestBacklog};
 use crate::config::Config;
 use crate::control::manifest::ManifestFile;
-use crate::job::{IncomingCopies, LatestBacklog};
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::Response;
 use crate::protocol::messages::JobUpdate;

@@ -5,8 +5,8 @@ use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use super::send_buffer::socket_of;
 use crate::Stream;
-use crate::send_buffer::socket_of;
 
 /// The time-out doubles with each loss, so it is about as long as the packet has been sent in vain.
 const STALLED_FROM: Duration = Duration::from_millis(600);

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::roster::{Follower, Roster};
-use crate::control::discovery::wait_for_silent_nodes;
+use super::{Follower, Roster};
+use crate::control::poll::wait_for_silent_nodes;
 use crate::protocol::messages::{Hello, Past};
 use crate::source::Declared;
 
@@ -17,7 +17,7 @@ const OVERLAP: Duration = Duration::from_secs(1);
 
 /// The processes that have died before there was a job, and knew of none, until their nodes are heard again.
 #[derive(Default)]
-pub(super) struct EarlyLosses(BTreeMap<usize, Follower>);
+pub(crate) struct EarlyLosses(BTreeMap<usize, Follower>);
 
 impl EarlyLosses {
     pub fn note_loss(&mut self, node: usize, lost: Follower) {
@@ -52,7 +52,7 @@ pub(super) fn find_first_processes(roster: &mut Roster) {
 }
 
 /// What an absent node has named, if it is to be taken at its word. Nodes that are here must name all of that too.
-pub(super) fn inputs_of(roster: &Roster, node: usize) -> Option<&Vec<Arc<Declared>>> {
+pub fn inputs_of(roster: &Roster, node: usize) -> Option<&Vec<Arc<Declared>>> {
     let (lost, followers) = (&roster.early_losses.0, || roster.followers.values());
     let inputs = &lost.get(&node)?.hello.inputs;
     let latest = followers().map(|it| it.arrived).chain(lost.values().map(|it| it.reported[0])).max()?;

@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use super::Socket;
 use crate::Stream;
-use crate::socket::Socket;
 
 /// A node with more links than this divides so many bytes among their send buffers. Linux grants twice what is asked.
 const UNBOUNDED_LINKS_MAX: usize = 32;

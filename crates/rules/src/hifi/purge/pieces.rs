@@ -5,12 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use super::Vertex;
-use super::alleles::{Allele, Site};
-use super::layout::{Draft, positions};
-use super::overlaps::Arc;
-use super::places::Beside;
-use super::purge::{LONGEST_INSERTION, Run};
+use super::{LONGEST_INSERTION, Run};
+use crate::hifi::Vertex;
+use crate::hifi::alleles::{Allele, Site};
+use crate::hifi::layout::{Beside, Draft, positions};
+use crate::hifi::overlaps::Arc;
 
 /// A run reaches an end if it comes so near.
 const NEAR_END: i64 = 50_000;

@@ -9,22 +9,15 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
-use super::{Dialler, Generation, Request, Wire};
 use crate::frame::{self, Frame, Kind, Stamp};
 use crate::link::{Halves, PINGS_PER_TIMEOUT, ReadHalf, WriteHalf};
+use crate::renewal::{Dialler, Event, Generation, Request, Wire};
 use crate::switch::{Port, Switch};
 use crate::{Interrupted, Result};
 
 /// All connections are looked at this often. One counts as stalled if it seems so twice running, since the readers may not have
 /// had their turn when this process has been stopped.
 const ROUND: Duration = Duration::from_millis(250);
-
-pub(crate) enum Event {
-    /// A reader or a writer has met an error.
-    Broken { port: usize, generation: Generation, cause: String },
-    /// A peer has dialled.
-    Asked(Request, Wire),
-}
 
 /// What the watchman knows of one link.
 #[derive(Default)]

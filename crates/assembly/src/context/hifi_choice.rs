@@ -2,13 +2,13 @@
 
 use thresh_exchange::Result;
 use thresh_reads::Batch;
+use thresh_rules::hifi;
 use thresh_rules::hifi::Cutter;
 use thresh_rules::hifi::choice::{Probes, probe, sampled_seeds, suffice};
 use thresh_rules::library::GivenAs;
 
-use crate::checkpoint::{Role, Slot, save_value};
-use crate::context::Context;
-use crate::stage::digest;
+use super::Context;
+use crate::checkpoint::{Role, Slot, digest, save_value};
 
 /// Whether they are, given the context of the short ones. The whole team must call this.
 pub(crate) fn are_better_alone(short: &Context) -> Result<bool> {
@@ -52,4 +52,11 @@ fn have_short_reads(short: &Context) -> Result<bool> {
     )?;
     let either = |one: Vec<bool>, other: Vec<bool>| one.into_iter().zip(other).map(|(a, b)| a | b).collect();
     Ok(Probes::are_found(&short.team.all_reduce(own.into_iter().fold(probes.unmarked(), either), either)?))
+}
+
+/// Whether the reads of a context are assembled by [`assemble_hifi`]. They must not have been trimmed.
+pub fn are_hifi(Context { options, reads, .. }: &Context) -> bool {
+    let summary = reads.summary;
+    reads.lanes_given_as(GivenAs::LongReads).is_empty()
+        && hifi::applies(options, summary.pairs, summary.bases, summary.long_stretches())
 }
