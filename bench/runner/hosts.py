@@ -6,12 +6,16 @@ On every host, each with its own RANK (the variable THRESH names the executable)
   run RANK PEERS SECRET_FILE READS_DIR WORK_DIR START_AT [ASSEMBLE OPTIONS...]
       empty the page cache, wait for the Unix time START_AT so that all hosts start together, and assemble into
       WORK_DIR/out; then print the exit code and the seconds since START_AT, and on the first rank where the time went.
+      The files *long.fq* and *hic_R?.fq* are given as long reads and as Hi-C, and empty files of pairs are left out.
+      With SCAFFOLD=CONTIGS, `thresh scaffold` orders those instead, by the Hi-C if READS_DIR has any.
       With FREEZE=RANK@SECONDS or FREEZE=leader@SECONDS, that host stops so long after START_AT, until the job has ended
   parts OUT HOST                      check the parts that this host holds against the manifest
 
 Afterwards:
   truth RUN.json TRUTH.json [COUNTS]  compare with `simulate --sum-truth`, and with `query` of the probes
   covered JSON...                     join what `simulate --cover-genome` has found in the parts of each host
+  placed PAF... [AGP...]              join what `simulate --place-contigs` has found in the parts of each host, and score the
+                                      contigs, and the scaffolds of any AGP files or of their parts
   keep RUN.json NAME SECONDS COMMIT   file a run under bench/results/, with the figures of its nodes summarised
   table                               print the filed runs
   plot                                draw journal/scaling.svg from the runs named weak-* and slow-host-*
@@ -20,6 +24,7 @@ Afterwards:
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -30,12 +35,14 @@ import time
 import zlib
 from pathlib import Path
 
+from . import placed as blocks
 from . import steps
 from .runs import ROOT, call
 
 THRESH = os.environ.get("THRESH", "thresh")
 RESULTS = ROOT / "bench/results"
 PHASES = ["ingest", "scatter", "count", "link", "join", "clean", "publish"]
+EMPTY_GZIP_BYTES = 20
 
 
 def make(rank, hosts, reads, *options):
@@ -55,8 +62,8 @@ def run(rank, peers, secret, reads, work, start_at, *options):
         print("the reads may be in the page cache", file=sys.stderr)
     time.sleep(max(0, -since_start()))
     late, job = since_start(), ["--peers", peers, "--secret-file", secret, "--job-name", f"bench-{start_at}"]
-    command = [THRESH, "assemble", *job, "--rank", rank, "--state-dir", state, "-o", out, *options]
-    process = subprocess.Popen([*command, *sorted(Path(reads).glob("*.fq*"))])
+    command = [THRESH, *task_and_reads(Path(reads)), *job, "--rank", rank, "--state-dir", state, "-o", out, *options]
+    process = subprocess.Popen(command)
     if is_due_to_freeze(process, rank, job, since_start):
         process.send_signal(signal.SIGSTOP)
         print(f"frozen={since_start():.2f}", flush=True)
@@ -71,6 +78,15 @@ def run(rank, peers, secret, reads, work, start_at, *options):
             print(f"fault at {fault['at_seconds']:.2f} s: {fault['what']}")
     print(f"exit={status} late={late:.2f} seconds={seconds:.2f}")
     sys.exit(status)
+
+
+def task_and_reads(reads: Path) -> list[str | Path]:
+    hic = [f"--hic={path},{path.with_name(path.name.replace('_R1', '_R2'))}" for path in reads.glob("*hic_R1.fq*")]
+    if contigs := os.environ.get("SCAFFOLD"):
+        return ["scaffold", f"--assembly={contigs}", *hic]
+    pairs = [path for path in sorted(reads.glob("*.fq*")) if not re.search("(long|hic_R.).fq", path.name)]
+    long = [f"--long-reads={path}" for path in reads.glob("*long.fq*")]
+    return ["assemble", *(path for path in pairs if path.stat().st_size > EMPTY_GZIP_BYTES), *long, *hic]
 
 
 def is_due_to_freeze(process, rank, job, since_start):
@@ -149,6 +165,10 @@ def covered(*paths):
     print(f"{len(found)} of {results[0]['sampled']} places of the genome are in the contigs")
 
 
+def placed(*paths: str) -> None:
+    blocks.report([Path(it) for it in paths if it.endswith(".paf")], [Path(it) for it in paths if it.endswith(".agp")])
+
+
 def parts(out, host):
     listed = [part for document in load(f"{out}/manifest.json").values() for part in document["parts"]]
     held = [(copy["file"], part) for part in listed for copy in part["copies"] if copy["host"] == host]
@@ -207,5 +227,5 @@ def plot():
 
 
 def main(name=None, *arguments):
-    commands = {command.__name__: command for command in (make, run, parts, truth, covered, keep, table, plot)}
+    commands = {command.__name__: command for command in (make, run, parts, truth, covered, placed, keep, table, plot)}
     commands[name](*arguments) if name in commands else sys.exit(__doc__)

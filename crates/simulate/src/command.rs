@@ -11,9 +11,9 @@ use thresh_files::SimulatedFiles;
 
 use crate::long_reads::{LongReads, Technology};
 use crate::output::{
-    GENOME_FILES, Layout, RELATIVE_FILE, write_file, write_genome, write_hic, write_long_reads, write_reads,
-    write_relative,
+    GENOME_FILES, Layout, write_file, write_genome, write_hic, write_long_reads, write_reads, write_relative,
 };
+use crate::place::place_contigs;
 use crate::random::Rng;
 use crate::relative::Relative;
 use crate::truth::TruthCounter;
@@ -30,7 +30,7 @@ same reads on any machine.";
 #[command(after_help = DETAILS)]
 pub struct Args {
     /// The folder to write into
-    #[arg(short, long, value_name = "DIR", required_unless_present_any = ["verify_contigs", "cover_genome", "sum_truth"])]
+    #[arg(short, long, value_name = "DIR", required_unless_present_any = ["verify_contigs", "cover_genome", "place_contigs", "sum_truth"])]
     out: Option<PathBuf>,
     /// The kind of genome and reads. The options under "Genome" and "Reads" override it
     #[arg(long, value_enum, default_value = "wheat")]
@@ -199,7 +199,7 @@ struct Files {
     // It makes the files a quarter as large: 0.85 GB against 3.4 for one shard. It is off because that shard then took
     // 12.6 s against 2. Turn it on if the disk is small, or to time a job on input like a user's. See
     // journal/simulator.md.
-    /// Compress the reads
+    /// Compress the reads, and any relative
     #[arg(long)]
     gzip: bool,
     // It gives the truth for `thresh score` beside a shard; its cost was not measured. It is off because every host
@@ -234,6 +234,9 @@ struct Checks {
     /// Make no reads: look for a sample of the genome in these contigs, and print the share that was found
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["out", "verify_contigs", "sum_truth"])]
     cover_genome: Vec<PathBuf>,
+    /// Make no reads: print where these long contigs lie in the genome, as PAF with a line for each collinear block
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["out", "verify_contigs", "cover_genome", "sum_truth"])]
+    place_contigs: Vec<PathBuf>,
     /// The contigs, or the places of the genome, to look for
     #[arg(long, value_name = "N", default_value_t = 2000)]
     sample: usize,
@@ -272,6 +275,9 @@ pub fn run(args: Args) -> Result<()> {
             writeln!(stdout(), "{}", serde_json::to_string(&coverage)?)?;
             Ok(())
         }
+        None if !args.checks.place_contigs.is_empty() => {
+            place_contigs(simulation.genome(), &args.checks.place_contigs, &mut stdout().lock())
+        }
         None => verify(&simulation, &args, threads),
     }
 }
@@ -290,7 +296,7 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     names.push(truth_name.clone());
     names.extend(args.long_reads.map(|_| layout.long_name()));
     names.extend(args.hic.iter().flat_map(|_| layout.hic_names()));
-    names.extend(args.relative.map(|_| RELATIVE_FILE.to_owned()));
+    names.extend(args.relative.map(|_| layout.relative_name().to_owned()));
     names.extend(GENOME_FILES.iter().filter(|_| with_genome).map(|&name| name.to_owned()));
     names.extend((args.checks.probes > 0).then(|| PROBES.to_owned()));
     let cannot_write = || format!("cannot write in {}", dir.display());
@@ -315,7 +321,7 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     }
     if let Some(divergence) = args.relative {
         let relative = Relative { genome: simulation.genome(), divergence, rng: Rng::new(args.seed, "relative") };
-        write_relative(relative, &mut folder, threads)?;
+        write_relative(relative, layout, &mut folder, threads)?;
     }
     if !truth.probes.is_empty() {
         let records = truth.probes.iter().enumerate().map(|(number, probe)| format!(">{number}\n{}\n", probe.kmer));

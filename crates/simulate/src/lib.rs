@@ -5,7 +5,7 @@
 //! as cheaply as those of a small one, and no result depends on threads or on how the work is divided.
 //!
 //! There are two checks of contigs. [`Score`] measures a whole assembly against any genome that fits in memory.
-//! [`verify_contigs`] and [`cover_genome`] use samples, and so suit a simulated genome of any size.
+//! [`verify_contigs`] and [`cover_genome`] use samples, and so suit a simulated genome of any size. So does [`place_contigs`], for long contigs.
 //!
 //! ```
 //! use thresh_simulate::{Profile, Recipe, Simulation};
@@ -28,6 +28,7 @@ mod long_reads;
 mod ordered;
 mod output;
 mod pattern_set;
+mod place;
 mod plant;
 mod probes;
 mod random;
@@ -45,6 +46,7 @@ mod words;
 
 pub use command::{Args, parse_bases, run};
 pub use genome::Genome;
+pub use place::place_contigs;
 pub use plant::variants::Alleles;
 pub use probes::{Probe, ProbeKind};
 pub use recipe::{CerealRecipe, PlantRecipe, Profile, Recipe};

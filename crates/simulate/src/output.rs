@@ -10,6 +10,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use rayon::prelude::*;
 use thresh_files::SimulatedFiles;
 
 use crate::long_reads::LongReads;
@@ -24,12 +25,11 @@ use crate::{Genome, Shard, Simulation, Truth};
 /// The names of the files that [`write_genome`] writes.
 pub const GENOME_FILES: [&str; 2] = ["genome.fa", "repeats.bed"];
 
-/// The name of the file that [`write_relative`] writes.
-pub const RELATIVE_FILE: &str = "relative.fa";
-
 const BLOCK_PAIRS: u64 = 4096;
 const BLOCK_LONG_READS: u64 = 64;
 const FASTA_LINE: usize = 80;
+const FASTA_BLOCK: usize = 10_000 * FASTA_LINE;
+const BLOCKS_AT_ONCE: usize = 32;
 
 /// How one shard's reads are laid out in files.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +77,11 @@ impl Layout {
     /// The names of the two files of Hi-C reads.
     pub(crate) fn hic_names(&self) -> [String; 2] {
         ["hic_R1", "hic_R2"].map(|stem| self.name(stem))
+    }
+
+    /// The name of the file of a relative.
+    pub(crate) fn relative_name(&self) -> &'static str {
+        if self.gzip { "relative.fa.gz" } else { "relative.fa" }
     }
 
     fn name(&self, stem: &str) -> String {
@@ -174,23 +179,35 @@ fn blocks(numbers: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> + 
     pieces(numbers.clone(), size).chain(numbers.is_empty().then_some(numbers))
 }
 
-/// Writes `relative.fa`.
-pub(crate) fn write_relative(relative: Relative, folder: &mut SimulatedFiles, threads: usize) -> Result<()> {
-    let (mut fasta, karyotype) = (OutputFile::create(folder, RELATIVE_FILE)?, &relative.genome.karyotype);
+/// Writes the whole genome of a relative.
+pub(crate) fn write_relative(
+    relative: Relative,
+    layout: Layout,
+    folder: &mut SimulatedFiles,
+    threads: usize,
+) -> Result<()> {
+    let (mut fasta, karyotype) = (OutputFile::create(folder, layout.relative_name())?, &relative.genome.karyotype);
     for chromosome in 0..karyotype.count() {
-        fasta.append(format!(">{}\n", karyotype.name(chromosome)).as_bytes())?;
+        fasta.append(&layout.encode(format!(">{}\n", karyotype.name(chromosome)).into_bytes()))?;
         let mut unwritten = Vec::new();
+        let mut write = |letters: Vec<u8>| {
+            let blocks: Vec<_> = letters.par_chunks(FASTA_BLOCK).map(|it| layout.encode(fasta_lines(it))).collect();
+            blocks.iter().try_for_each(|block| fasta.append(block))
+        };
         map_in_order(
             relative.blocks(chromosome).into_iter(),
             threads,
             |block| relative.letters(block),
             |letters| {
                 unwritten.extend(letters);
-                let rest = unwritten.split_off(unwritten.len() / FASTA_LINE * FASTA_LINE);
-                fasta.append(&fasta_lines(&std::mem::replace(&mut unwritten, rest)))
+                if unwritten.len() < BLOCKS_AT_ONCE * FASTA_BLOCK {
+                    return Ok(());
+                }
+                let rest = unwritten.split_off(BLOCKS_AT_ONCE * FASTA_BLOCK);
+                write(std::mem::replace(&mut unwritten, rest))
             },
         )?;
-        fasta.append(&fasta_lines(&unwritten))?;
+        write(unwritten)?;
     }
     fasta.finish(folder)
 }
@@ -210,7 +227,7 @@ pub fn write_genome(genome: &Genome, folder: &mut SimulatedFiles, threads: usize
     for (sequence, len) in genome.sequences() {
         fasta.append(format!(">{}\n", genome.header(sequence)).as_bytes())?;
         let make_lines = |range| fasta_lines(&genome.letters(sequence, range));
-        let blocks = pieces(0..len, 10_000 * FASTA_LINE as u64);
+        let blocks = pieces(0..len, FASTA_BLOCK as u64);
         map_in_order(blocks, threads, make_lines, |lines| fasta.append(&lines))?;
     }
     fasta.finish(folder)?;

@@ -114,7 +114,7 @@ pub fn cover_genome(genome: &Genome, files: &[PathBuf], sample: usize) -> Result
     Ok(Coverage { sampled: sample, share: found.len() as f64 / sample.max(1) as f64, found })
 }
 
-fn for_each_contig(files: &[PathBuf], mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
+pub(crate) fn for_each_contig(files: &[PathBuf], mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
     let mut read = |file: &Path| {
         // An assembly may have no contigs, but the parser refuses an empty file.
         if !file.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() == 0) {

@@ -88,3 +88,26 @@ fn a_relative_has_its_divergence_inversions_and_a_translocation() {
     assert!(share(1, &|from, reversed| from == 1 && reversed) > 0.01);
     assert!(share(0, &|from, _| from == 5) > 0.05 && share(5, &|from, _| from == 0) > 0.05);
 }
+
+#[test]
+fn contigs_are_placed_in_blocks_among_young_repeats() {
+    let simulation = Simulation::new(&Recipe { chromosomes: 2, ..Recipe::new(Profile::Cereal, 3_000_000, 5) }).unwrap();
+    let (genome, dir) = (chromosomes(&simulation), TempDir::new().unwrap());
+    let (path, mut paf) = (dir.path().join("contigs.fa"), Vec::new());
+    let misjoined = [&genome[0][..100_000], &genome[0][103_000..200_000], &other_strand(&genome[3][50_000..150_000])];
+    fs::write(&path, format!(">sound x\n{}\n>misjoined\n{}\n", other_strand(&genome[4]), misjoined.concat())).unwrap();
+    thresh_simulate::place_contigs(simulation.genome(), &[path], &mut paf).unwrap();
+    let expected = [
+        ("sound - chr1D", [0, genome[4].len()]),
+        ("misjoined + chr1A", [0, 100_000]),
+        ("misjoined + chr1A", [103_000, 200_000]),
+        ("misjoined - chr2B", [50_000, 150_000]),
+    ];
+    let paf = String::from_utf8(paf).unwrap();
+    assert_eq!(paf.lines().count(), expected.len(), "{paf}");
+    for (line, (names, ends)) in paf.lines().zip(expected) {
+        let fields = Vec::from_iter(line.split('\t'));
+        assert_eq!([fields[0], fields[4], fields[5]].join(" "), names);
+        assert!((0..2).all(|end| fields[7 + end].parse::<usize>().unwrap().abs_diff(ends[end]) < 5000), "{line}");
+    }
+}

@@ -1,0 +1,150 @@
+//! Finds where long contigs lie in a simulated genome of any size, in seconds.
+//!
+//! *Landmarks* are k-mers of the genome, about a kilobase apart. A contig follows those of its true place one after the other, and
+//! has stray ones of the other copies of its repeats. So it is cut into the *blocks* that explain most landmarks, at a cost for each cut.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use thresh_dna::mix;
+
+use crate::verify::for_each_contig;
+use crate::{Alleles, Genome};
+
+const K: usize = 64;
+/// Only one k-mer in so many can be a landmark, so that few of a contig are looked up.
+const ONE_IN: u64 = 32;
+const SPACING: usize = 1000;
+/// A landmark is the first such k-mer in so many bases.
+const WINDOW: u64 = 200;
+/// A block goes on across an insertion or a deletion of up to so many bases.
+const GREATEST_INDEL: i64 = 1000;
+/// A cut must explain more landmarks than this. A contig needs as many to be placed.
+const CUT_COST: i64 = 4;
+
+/// A line along which a contig matches the genome.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Diagonal {
+    chromosome: u64,
+    is_reversed: bool,
+    /// The position in the chromosome that the start of the contig would have.
+    origin: i64,
+}
+
+impl Diagonal {
+    fn moved(self, by: i64) -> Self {
+        Self { origin: self.origin + by, ..self }
+    }
+
+    fn position_of(self, at: usize) -> i64 {
+        self.origin + if self.is_reversed { -(at as i64) } else { at as i64 }
+    }
+}
+
+/// A landmark in a contig, with the best path that ends in it.
+struct Hit {
+    at: usize,
+    diagonal: Diagonal,
+    score: i64,
+    /// The hit before it on that path, and whether there is a cut between the two.
+    previous: Option<(usize, bool)>,
+}
+
+struct Landmark {
+    key: u64,
+    start: u64,
+    chromosome: u32,
+    is_canonical: bool,
+}
+
+/// Writes a line of PAF for each block of each contig. Its tenth column counts the letters of its landmarks.
+pub fn place_contigs(genome: &Genome, files: &[PathBuf], out: &mut impl Write) -> Result<()> {
+    let landmarks = landmarks(genome);
+    for_each_contig(files, |header, letters| {
+        let locate = |(at, key, is_canonical)| {
+            let landmark = &landmarks[landmarks.binary_search_by_key(&key, |it| it.key).ok()?];
+            let is_reversed = is_canonical != landmark.is_canonical;
+            let origin = landmark.start as i64 + if is_reversed { (K + at) as i64 } else { -(at as i64) };
+            Some((at, Diagonal { chromosome: landmark.chromosome.into(), is_reversed, origin }))
+        };
+        let mut found = Vec::from_iter(candidates(letters));
+        keep_unique(&mut found, |it| it.1);
+        found.par_sort_unstable();
+        let found = found.into_par_iter().filter_map(locate).collect();
+        let (blocks, header) = (blocks(found), String::from_utf8_lossy(header));
+        let (name, len) = (header.split_whitespace().next().unwrap_or_default(), letters.len());
+        for (number, block) in blocks.iter().enumerate() {
+            let ((first, head), (_, tail)) = (block[0], block[block.len() - 1]);
+            let (from, to) = (if number == 0 { 0 } else { first }, blocks.get(number + 1).map_or(len, |it| it[0].0));
+            let (target, size) = (genome.karyotype.name(head.chromosome), genome.karyotype.len(head.chromosome));
+            let ends = [head.position_of(from), tail.position_of(to)].map(|it| it.clamp(0, size as i64));
+            let (start, end, strand) =
+                (ends[0].min(ends[1]), ends[0].max(ends[1]), ["+", "-"][usize::from(head.is_reversed)]);
+            let (matches, span) = (block.len() * K, to - from);
+            writeln!(
+                out,
+                "{name}\t{len}\t{from}\t{to}\t{strand}\t{target}\t{size}\t{start}\t{end}\t{matches}\t{span}\t255"
+            )?;
+        }
+        Ok(())
+    })
+}
+
+/// The start and the key of each k-mer that could be a landmark, and whether it is on the strand of that key.
+fn candidates(letters: &[u8]) -> impl Iterator<Item = (usize, u64, bool)> {
+    let (mut forward, mut reverse) = (0u128, 0u128);
+    letters.iter().enumerate().filter_map(move |(at, letter)| {
+        let base = u128::from(letter >> 1 & 3);
+        (forward, reverse) = (forward << 2 | base, reverse >> 2 | (base ^ 2) << (2 * K - 2));
+        let least = forward.min(reverse);
+        let key = mix(mix((least >> 64) as u64) ^ least as u64);
+        (key.is_multiple_of(ONE_IN) && at + 1 >= K).then(|| (at + 1 - K, key, least == forward))
+    })
+}
+
+/// Gives them by their keys.
+fn landmarks(genome: &Genome) -> Vec<Landmark> {
+    let mut all = Vec::new();
+    for chromosome in 0..genome.karyotype.count() {
+        let landmark = |first: u64| {
+            let letters = genome.alleles(chromosome, first..first + WINDOW, Alleles::Haplotype(0));
+            let (at, key, is_canonical) = candidates(&letters).next()?;
+            Some(Landmark { key, start: first + at as u64, chromosome: chromosome as u32, is_canonical })
+        };
+        let windows = (0..genome.karyotype.len(chromosome).saturating_sub(WINDOW)).step_by(SPACING);
+        all.par_extend(Vec::from_iter(windows).into_par_iter().filter_map(landmark));
+    }
+    keep_unique(&mut all, |it| it.key);
+    all
+}
+
+/// Sorts k-mers by their keys, and drops those that equal another, as in an array.
+fn keep_unique<T: Send>(all: &mut Vec<T>, key: impl Fn(&T) -> u64 + Sync) {
+    all.par_sort_unstable_by_key(&key);
+    let runs = all.chunk_by(|one, other| key(one) == key(other));
+    let mut are_alone = Vec::from_iter(runs.flat_map(|run| run.iter().map(|_| run.len() == 1))).into_iter();
+    all.retain(|_| are_alone.next() == Some(true));
+}
+
+/// Takes the landmarks of a contig in order, and gives those of each block.
+fn blocks(found: Vec<(usize, Diagonal)>) -> Vec<Vec<(usize, Diagonal)>> {
+    let (mut hits, mut lasts, mut best) = (Vec::<Hit>::new(), BTreeMap::<Diagonal, usize>::new(), None::<usize>);
+    for (at, diagonal) in found {
+        let near = lasts.range(diagonal.moved(-GREATEST_INDEL)..=diagonal.moved(GREATEST_INDEL));
+        let ways = near.map(|(_, &hit)| (hit, false)).chain(best.map(|hit| (hit, true)));
+        let score_by = |(hit, is_cut): (usize, bool)| hits[hit].score - CUT_COST * i64::from(is_cut);
+        let previous = ways.filter(|&way| score_by(way) > 0).max_by_key(|&way| (score_by(way), !way.1));
+        let score = 1 + previous.map_or(0, score_by);
+        best = best.filter(|&hit| hits[hit].score >= score).or(Some(hits.len()));
+        lasts.insert(diagonal, hits.len());
+        hits.push(Hit { at, diagonal, score, previous });
+    }
+    let last = best.filter(|&hit| hits[hit].score >= CUT_COST).map(|hit| &hits[hit]);
+    let mut path = Vec::from_iter(std::iter::successors(last, |hit| Some(&hits[hit.previous?.0])));
+    path.reverse();
+    let blocks = path.chunk_by(|_, next| next.previous.is_some_and(|(_, is_cut)| !is_cut));
+    blocks.map(|block| block.iter().map(|hit| (hit.at, hit.diagonal)).collect()).collect()
+}
