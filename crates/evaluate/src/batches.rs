@@ -62,12 +62,12 @@ struct Head {
 }
 
 /// Keeps the parts that arrive, by their tags.
-struct Parts {
+struct Arrivals {
     pool: Arc<Pool>,
     arrived: Mutex<BTreeMap<u64, SpillCell<Vec<u8>>>>,
 }
 
-impl Sink for Parts {
+impl Sink for Arrivals {
     fn accept(&self, _: usize, tag: u64, bytes: &[u8]) -> io::Result<()> {
         let part = SpillCell::new(bytes.to_vec(), &self.pool)?;
         self.arrived.lock().insert(tag, part);
@@ -77,7 +77,7 @@ impl Sink for Parts {
 
 /// Runs an exchange, and gives the parts that this node was sent, in the order of their tags.
 fn exchange<T>(team: &Team, send: impl FnOnce(&Post) -> Result<T>) -> Result<(T, Vec<SpillCell<Vec<u8>>>)> {
-    let parts = Arc::new(Parts { pool: team.pool().clone(), arrived: Mutex::default() });
+    let parts = Arc::new(Arrivals { pool: team.pool().clone(), arrived: Mutex::default() });
     let result = team.exchange_into(parts.clone(), send)?;
     Ok((result, std::mem::take(&mut *parts.arrived.lock()).into_values().collect()))
 }

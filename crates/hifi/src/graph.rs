@@ -118,8 +118,10 @@ pub fn reduce(team: &Team, Reads { lists: found, summary }: Reads) -> Result<Red
     })?;
     let reads = reads.into_lists(team)?;
     let (parts, onward) = all_to_all(team, to_homes, nodes.indices(), |home, outbox| {
-        let part =
-            Part::new(nodes.take(home)?.records().map(|Of(node)| node), arcs.take(home)?.records().map(|Of(arc)| arc));
+        let part = Subgraph::new(
+            nodes.take(home)?.records().map(|Of(node)| node),
+            arcs.take(home)?.records().map(|Of(arc)| arc),
+        );
         part.tell_neighbours(&homes, outbox)?;
         let mut words = Vec::new();
         write_all(&part.nodes, &mut words);
@@ -130,7 +132,7 @@ pub fn reduce(team: &Team, Reads { lists: found, summary }: Reads) -> Result<Red
     let (inboxes, [nodes, arcs]) = together(team, [to_first; 2], |[to_nodes, to_arcs]| {
         let sent = to_arcs.map(parts.into_iter().enumerate().collect(), |(home, list), outbox| {
             let mut words = &list.read()?[..];
-            let part = Part { nodes: take_all(&mut words), arcs: take_all(&mut words) };
+            let part = Subgraph { nodes: take_all(&mut words), arcs: take_all(&mut words) };
             to_nodes.with_outbox(|outbox| part.nodes.iter().try_for_each(|&node| outbox.send(0, &Of(node))))?;
             let arcs = part.reduced(onward.take(home)?.records());
             arcs.iter().try_for_each(|&arc| outbox.send(0, &Of(arc)))?;
@@ -164,12 +166,12 @@ fn send_home(
 type Onward = Keyed<Of<(u32, u32)>, (u32, u32)>;
 
 /// The part of the graph that one home has, in order.
-struct Part {
+struct Subgraph {
     nodes: Vec<Node>,
     arcs: Vec<(Vertex, Arc)>,
 }
 
-impl Part {
+impl Subgraph {
     /// A node may come several times, with parts of its weight. Only one has its span, and is the last in order.
     fn new(nodes: impl Iterator<Item = Node>, arcs: impl Iterator<Item = (Vertex, Arc)>) -> Self {
         let (mut nodes, mut given, mut arcs) = (Vec::from_iter(nodes), Vec::from_iter(arcs), Vec::new());

@@ -13,7 +13,7 @@ use thresh_shuffle::{Compact, Inbox, Outbox, Record, RecordBuckets};
 
 /// What a contig is made of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Part {
+pub(crate) enum Ingredient {
     Piece(u64),
     /// That of the gap with this name.
     Fill(UnitigEnd),
@@ -21,7 +21,7 @@ pub(crate) enum Part {
 
 /// How a contig holds a part of `len` bases.
 pub(crate) struct Place {
-    pub part: Part,
+    pub part: Ingredient,
     pub len: usize,
     pub is_reversed: bool,
     /// The bases that it has, counted on that strand.
@@ -29,10 +29,10 @@ pub(crate) struct Place {
 }
 
 /// A part, the position in it at which a segment starts, and the bases of that.
-type Segment<'a> = (Compact<(Part, usize)>, Sequence<'a>);
+type Segment<'a> = (Compact<(Ingredient, usize)>, Sequence<'a>);
 
 /// Sends the bases of a part, which are a `range` of some sequence.
-pub(crate) fn send(part: Part, bases: Bases, range: Range<usize>, hash: u64, outbox: &mut Outbox) -> Result<()> {
+pub(crate) fn send(part: Ingredient, bases: Bases, range: Range<usize>, hash: u64, outbox: &mut Outbox) -> Result<()> {
     page_ranges(range.clone()).try_for_each(|own| {
         outbox.send_by_hash(hash, &(Compact((part, own.start - range.start)), bases.part(own)?.sequence()))
     })

@@ -23,7 +23,7 @@ use crate::anchors::coverage;
 use crate::bases::received;
 use crate::gaps::{Drafts, Effect, Gap};
 use crate::joins::{Joined, Joins, Pieces};
-use crate::segments::{self, Part, Place, Segments};
+use crate::segments::{self, Ingredient, Place, Segments};
 
 /// What laying out a chain takes, for each word in the records of its members and fills.
 const LAYOUT_BYTES_PER_WORD: usize = 64;
@@ -147,7 +147,7 @@ fn send_fills(gaps: &[Word], fills: &Channel, segments: &mut Outbox) -> Result<(
         let (hash, bases) = (mix(gap.label), SequenceBuf::from_bases(bases));
         figures = figures.merge(Figures::of(&fill));
         checksum += bases.sequence().checksum();
-        segments::send(Part::Fill(gap.name), Bases::Whole(bases.sequence()), 0..fill.len, hash, segments)?;
+        segments::send(Ingredient::Fill(gap.name), Bases::Whole(bases.sequence()), 0..fill.len, hash, segments)?;
         fills.with_outbox(|outbox| outbox.send_by_hash(hash, &(gap.name, Compact(fill))))?;
     }
     Ok((figures, checksum))
@@ -166,7 +166,7 @@ fn send_joined(
         let (hash, piece) =
             (mix(joined.label), Piece::new(ranges, number, coverage(contig), contig.is_circular, contig.visits()));
         members.with_outbox(|outbox| outbox.send_by_hash(hash, &Member { id, joined, piece }))?;
-        segments::send(Part::Piece(id), contig.sequence, ranges[number].clone(), hash, segments)
+        segments::send(Ingredient::Piece(id), contig.sequence, ranges[number].clone(), hash, segments)
     })
 }
 
@@ -217,9 +217,9 @@ impl Layout {
                 let (Member { id, piece, .. }, exit) = (&members[place(entry)], entry.opposite());
                 let (before, after) = (beyond(entry).map(|(_, fill)| fill.reversed_if(true)), beyond(exit));
                 let kept = spelling.add(k, piece, entry.is_last(), [before.as_ref(), after.as_ref().map(|it| &it.1)]);
-                places.push(Place { part: Part::Piece(*id), len: piece.len, is_reversed: entry.is_last(), kept });
+                places.push(Place { part: Ingredient::Piece(*id), len: piece.len, is_reversed: entry.is_last(), kept });
                 places.extend(after.iter().map(|&(to, Fill { len, .. })| Place {
-                    part: Part::Fill(exit.min(to)),
+                    part: Ingredient::Fill(exit.min(to)),
                     len,
                     is_reversed: to < exit,
                     kept: 0..len,

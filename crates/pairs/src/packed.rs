@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Post, Result, Sink, Team};
-use thresh_shuffle::{RecordBuckets, Stage, Staging};
+use thresh_shuffle::{RecordBuckets, Staging, StagingBuffer};
 
 use crate::bits::{BitReader, BitWriter, lowest};
 
@@ -118,7 +118,7 @@ pub(crate) fn all_to_all_packed<I: Send>(
     items: Vec<I>,
     produce: impl Fn(I, &mut Streams) -> Result<()> + Sync,
     buckets: usize,
-    unpack: impl Fn(&mut BitReader, &mut Stage) -> io::Result<()> + Send + Sync + 'static,
+    unpack: impl Fn(&mut BitReader, &mut StagingBuffer) -> io::Result<()> + Send + Sync + 'static,
 ) -> Result<Arc<RecordBuckets>> {
     let buckets = Arc::new(RecordBuckets::new(buckets, team.pool()));
     let unpacker = Arc::new(Unpacker { staging: Staging::new(buckets.clone()), unpack });
@@ -132,16 +132,16 @@ struct Unpacker<F> {
     unpack: F,
 }
 
-impl<F: Fn(&mut BitReader, &mut Stage) -> io::Result<()> + Send + Sync> Sink for Unpacker<F> {
+impl<F: Fn(&mut BitReader, &mut StagingBuffer) -> io::Result<()> + Send + Sync> Sink for Unpacker<F> {
     fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
         let Tag { records, bits, .. } = tag.into();
-        self.staging.with_stage(|stage| {
+        self.staging.with_buffer(|buffer| {
             Instructions::best().run(
                 #[inline(always)]
                 || {
                     let mut reader = BitReader::new(message.as_chunks().0);
                     for _ in 0..records {
-                        (self.unpack)(&mut reader, stage)?;
+                        (self.unpack)(&mut reader, buffer)?;
                     }
                     assert_eq!(reader.position(), bits, "a message holds whole records");
                     Ok(())

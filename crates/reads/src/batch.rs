@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, sync::Arc};
 use bytes::Bytes;
 use thresh_dna::Stretches;
 
-use crate::layout::{self, Entries, Parts};
+use crate::layout::{self, Entries, Fields};
 use crate::quality::SCORES_SEARCHED;
 use crate::read::{Gaps, PackedRead, PackedReads};
 use crate::summary::{Summary, SummaryBuilder};
@@ -39,7 +39,7 @@ impl Batch {
     pub fn decode(bytes: Bytes) -> Result<Self, CorruptBatch> {
         match layout::verified_version(&bytes) {
             None => Err(CorruptBatch::Checksum),
-            Some(layout::VERSION) if Parts::split(&bytes).is_some_and(|parts| tables_fit(&parts)) => {
+            Some(layout::VERSION) if Fields::split(&bytes).is_some_and(|parts| tables_fit(&parts)) => {
                 Ok(Self { bytes, tails: Arc::default() })
             }
             Some(layout::VERSION) => Err(CorruptBatch::Structure),
@@ -47,7 +47,7 @@ impl Batch {
         }
     }
 
-    pub(crate) fn from_parts(parts: &Parts) -> Self {
+    pub(crate) fn from_parts(parts: &Fields) -> Self {
         debug_assert!(tables_fit(parts));
         Self { bytes: parts.join().into(), tails: Arc::default() }
     }
@@ -75,7 +75,7 @@ impl Batch {
         assert!(self.tails.is_empty(), "reads are unpaired before they are trimmed");
         let parts = self.parts();
         let packed = &parts.packed[..parts.packed.len() - Stretches::PADDING];
-        if parts.paired { Self::from_parts(&Parts { paired: false, packed, ..parts }) } else { self }
+        if parts.paired { Self::from_parts(&Fields { paired: false, packed, ..parts }) } else { self }
     }
 
     /// Returns the encoded batch, as it is saved and sent.
@@ -138,21 +138,21 @@ impl Batch {
         self.packed_reads().map(|read| read.letters())
     }
 
-    fn parts(&self) -> Parts<'_> {
-        Parts::split(&self.bytes).expect("a batch is well-formed")
+    fn parts(&self) -> Fields<'_> {
+        Fields::split(&self.bytes).expect("a batch is well-formed")
     }
 }
 
 impl fmt::Debug for Batch {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Parts { reads, bases, last, .. } = self.parts();
+        let Fields { reads, bases, last, .. } = self.parts();
         write!(out, "Batch({:016x}, {reads} reads, {bases} bases, last: {last})", self.digest())
     }
 }
 
 /// Returns whether the reads' lengths add up to the number of bases, all runs of unknown letters lie within them, and
 /// every low-quality tail belongs to a read.
-fn tables_fit(parts: &Parts) -> bool {
+fn tables_fit(parts: &Fields) -> bool {
     let (mut runs, mut gaps) = (Entries(parts.runs), Entries(parts.gaps));
     let totals = runs.try_fold((0u64, 0u64), |(reads, bases), [length, repeats]| {
         Some((reads.checked_add(repeats)?, bases.checked_add(length.checked_mul(repeats)?)?))
@@ -173,7 +173,7 @@ fn tables_fit(parts: &Parts) -> bool {
 
 /// Visits each run of ACGT, by merging the boundaries between reads with the runs of other letters (gaps). A gap may
 /// span several reads. Whatever lies in `tails` is left out.
-fn for_each_stretch(parts: &Parts, mut tails: &[Range<u32>], mut visit: impl FnMut(Range<u32>)) {
+fn for_each_stretch(parts: &Fields, mut tails: &[Range<u32>], mut visit: impl FnMut(Range<u32>)) {
     let mut visit = |span: Range<u32>| {
         while tails.first().is_some_and(|tail| tail.end <= span.start) {
             tails = &tails[1..];

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::batch::Batch;
-use crate::layout::{Parts, push_entry};
+use crate::layout::{Fields, push_entry};
 use crate::pack::{self, LANES, Packed};
 use crate::quality::low_quality_tail;
 use crate::read::{PackedRead, PackedReads};
@@ -156,7 +156,7 @@ impl BatchBuilder {
         let packed = &bytemuck::cast_slice(&self.words)[..self.bases.div_ceil(4)];
         let (bases, reads) = (self.bases as u32, self.reads);
         let (runs, gaps, low_quality) = (&self.runs, &self.gaps, &self.low_quality);
-        let batch = Batch::from_parts(&Parts { last, paired, bases, reads, packed, runs, gaps, low_quality });
+        let batch = Batch::from_parts(&Fields { last, paired, bases, reads, packed, runs, gaps, low_quality });
         self.clear();
         batch
     }

@@ -24,7 +24,7 @@ const CHECKSUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = 46;
 
 /// The fields of a batch.
-pub struct Parts<'a> {
+pub struct Fields<'a> {
     pub last: bool,
     pub paired: bool,
     pub bases: u32,
@@ -36,7 +36,7 @@ pub struct Parts<'a> {
     pub low_quality: &'a [u8],
 }
 
-impl<'a> Parts<'a> {
+impl<'a> Fields<'a> {
     pub fn join(&self) -> Vec<u8> {
         let body = [self.packed, &[0; Stretches::PADDING], self.runs, self.gaps, self.low_quality];
         let mut bytes = Vec::with_capacity(HEADER_BYTES + body.iter().map(|part| part.len()).sum::<usize>());

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use thresh_dna::LETTERS;
 
-use crate::layout::{Entries, Parts};
+use crate::layout::{Entries, Fields};
 
 /// No run of Illumina's has more cycles for one mate.
 pub const LONGEST_SHORT_READ: usize = 301;
@@ -200,7 +200,7 @@ pub struct PackedReads<'a> {
 const NO_MORE_TAILS: [u64; 2] = [u64::MAX, 0];
 
 impl<'a> PackedReads<'a> {
-    pub(crate) fn new(parts: &Parts<'a>, tails: &'a [Range<u32>]) -> Self {
+    pub(crate) fn new(parts: &Fields<'a>, tails: &'a [Range<u32>]) -> Self {
         let read =
             PackedRead { packed: parts.packed, start: 0, end: 0, low_quality_start: 0, gaps: Gaps::new(parts.gaps) };
         let mut low_quality = Entries(parts.low_quality);

@@ -20,11 +20,11 @@ const OCCURRENCES_PER_PASS: u64 = 1 << 30;
 
 /// The count of each canonical k-mer.
 pub struct Counts<const W: usize> {
-    parts: Vec<Part<W>>,
+    parts: Vec<Tallies<W>>,
 }
 
 /// Two sorted lists. Most k-mers are errors that are seen once, and those need no count.
-struct Part<const W: usize> {
+struct Tallies<const W: usize> {
     singletons: Vec<Kmer<W>>,
     /// It has the occurrences on each strand.
     repeated: Vec<(Kmer<W>, [u64; 2])>,
@@ -41,7 +41,7 @@ impl<const W: usize> Counts<W> {
     }
 
     pub fn spectrum(&self) -> Spectrum {
-        let of_part = |part: &Part<W>| {
+        let of_part = |part: &Tallies<W>| {
             let mut spectrum = Spectrum::default();
             spectrum.add(1, part.singletons.len() as u64);
             part.repeated.iter().for_each(|&(_, [one, other])| spectrum.add(one + other, 1));
@@ -73,7 +73,7 @@ impl<const W: usize> Counts<W> {
 
     /// The occurrences on the two strands, in either order.
     fn strands(&self, kmer: Kmer<W>) -> [u64; 2] {
-        let Part { singletons, repeated } = &self.parts[part_of(kmer)];
+        let Tallies { singletons, repeated } = &self.parts[part_of(kmer)];
         match repeated.binary_search_by_key(&kmer, |&(kmer, _)| kmer) {
             Ok(found) => repeated[found].1,
             Err(_) => [singletons.binary_search(&kmer).is_ok().into(), 0],
@@ -87,7 +87,7 @@ pub fn rarer_strand([one, other]: [u64; 2]) -> u64 {
 }
 
 /// Counts the k-mers of some consecutive parts, in one pass over the reads.
-fn count<const W: usize>(reads: &Reads, k: usize, wanted: &[usize]) -> Vec<Part<W>> {
+fn count<const W: usize>(reads: &Reads, k: usize, wanted: &[usize]) -> Vec<Tallies<W>> {
     let maps: Vec<Mutex<HashMap<_, [u64; 2], FixedState>>> = wanted.iter().map(|_| Mutex::default()).collect();
     let empty_bins = || vec![Vec::new(); maps.len()];
     reads.batches.par_iter().enumerate().for_each_init(empty_bins, |bins, (ordinal, batch)| {
@@ -110,7 +110,7 @@ fn count<const W: usize>(reads: &Reads, k: usize, wanted: &[usize]) -> Vec<Part<
             all.extract_if(.., |&mut (_, [one, other])| one + other == 1).map(|(kmer, _)| kmer).collect();
         singletons.shrink_to_fit();
         all.shrink_to_fit();
-        Part { singletons, repeated: all }
+        Tallies { singletons, repeated: all }
     };
     maps.into_par_iter().map(sorted).collect()
 }

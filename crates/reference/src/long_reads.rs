@@ -20,7 +20,7 @@ use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
 /// A piece with its bases.
-type Part<'a> = (Piece, &'a [u8]);
+type SpeltPiece<'a> = (Piece, &'a [u8]);
 /// For each joined end, its partner and what lies on the way there.
 type Gaps = BTreeMap<UnitigEnd, (UnitigEnd, Fill, Vec<u8>)>;
 
@@ -59,7 +59,7 @@ fn join(
     reads: &[Vec<u8>],
 ) -> Vec<Contig> {
     let (anchors, placements, mut survey) = place(&contigs, graph, rules, reads);
-    let (mut parts, mut passages) = (Vec::<Part>::new(), vec![Vec::new(); reads.len()]);
+    let (mut parts, mut passages) = (Vec::<SpeltPiece>::new(), vec![Vec::new(); reads.len()]);
     for ((contig, anchors), placements) in contigs.iter().zip(anchors).zip(placements) {
         let (ranges, found) = pieces::cut(contig.bases.len(), &anchors, &placements, &mut survey);
         found.iter().for_each(|it| passages[it.read.address as usize].push(it.numbered_from(parts.len() as u64)));
@@ -207,7 +207,7 @@ fn polished(mut draft: Draft, tiles: &[Tile], tiling: Tiling) -> Draft {
     draft
 }
 
-fn spell(k: usize, options: &Options, parts: &[Part], gaps: &Gaps, covered: BTreeSet<u64>) -> Vec<Contig> {
+fn spell(k: usize, options: &Options, parts: &[SpeltPiece], gaps: &Gaps, covered: BTreeSet<u64>) -> Vec<Contig> {
     let (mut contigs, mut done) = (Vec::new(), covered);
     let ends = || (0..parts.len() as u64).flat_map(UnitigEnd::both);
     // What no walk from an open end reaches is a circle.

@@ -52,7 +52,7 @@ pub use crate::record::{Compact, Record, Word, take_words};
 pub use crate::remainder::{Workplace, through_crew, through_one, until_quiet};
 pub use crate::rows::{Segment, hand_over, join_rows};
 pub use crate::sorting::{counts_to_starts, sorted_by_hash};
-pub use crate::staging::{Stage, Staging};
+pub use crate::staging::{Staging, StagingBuffer};
 pub use crate::storage::{Bucket, RecordBuckets, RecordList, Source};
 
 /// The size that a bucket should have. Together with its hash table and its output, it then fits in the L2 cache.

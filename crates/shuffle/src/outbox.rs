@@ -179,7 +179,7 @@ fn counting_sort(unsorted: &[Address], sorted: &mut Vec<Address>, keys: usize, k
 /// would queue behind whichever has to spill.
 impl Sink for Staging {
     fn accept(&self, _: usize, _: u64, mut message: &[u8]) -> io::Result<()> {
-        self.with_stage(|stage| {
+        self.with_buffer(|buffer| {
             let (mut bucket, mut put_off) = (0, Vec::new());
             while !message.is_empty() {
                 let ((skipped, words), rest): ((u32, u32), _) =
@@ -187,12 +187,12 @@ impl Sink for Staging {
                 let run;
                 (run, message) = rest.split_at(words as usize * size_of::<Word>());
                 bucket += skipped as usize;
-                match stage.would_wait(bucket, words as usize) {
+                match buffer.would_wait(bucket, words as usize) {
                     true => put_off.push((bucket, run)),
-                    false => stage.append(bucket, run.as_chunks().0)?,
+                    false => buffer.append(bucket, run.as_chunks().0)?,
                 }
             }
-            put_off.into_iter().try_for_each(|(bucket, run)| stage.append(bucket, run.as_chunks().0))
+            put_off.into_iter().try_for_each(|(bucket, run)| buffer.append(bucket, run.as_chunks().0))
         })
     }
 }

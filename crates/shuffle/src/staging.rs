@@ -13,25 +13,25 @@ use crate::record::Word;
 use crate::storage::RecordBuckets;
 
 /// The words that one thread may hold back for all buckets together, which stay in its cache.
-const STAGE_WORDS: usize = 48 << 10;
+const BUFFER_WORDS: usize = 48 << 10;
 /// With very many buckets it may hold up to so many, to have [`WORTHWHILE_WORDS`] for each. Less would spare few locks.
-const MOST_STAGE_WORDS: usize = 192 << 10;
+const MOST_BUFFER_WORDS: usize = 192 << 10;
 const WORTHWHILE_WORDS: usize = 48;
 /// Emptying so many slots takes longer than waking other threads.
 const MOST_SLOTS_FOR_ONE_THREAD: usize = 2 << 10;
 /// Those that it may hold back for one bucket.
 const SLOT_WORDS: usize = 256;
-/// The most words of a [short](Stage::append_short) record. Each slot is kept with room for so many.
+/// The most words of a [short](StagingBuffer::append_short) record. Each slot is kept with room for so many.
 const SHORT_WORDS: usize = 9;
 
 /// The way into some buckets, for any number of threads. It must be [finished](Self::finish).
 pub struct Staging {
     buckets: Arc<RecordBuckets>,
-    idle: Mutex<Vec<Stage>>,
+    idle: Mutex<Vec<StagingBuffer>>,
 }
 
 /// The records that one thread holds back.
-pub struct Stage {
+pub struct StagingBuffer {
     buckets: Arc<RecordBuckets>,
     slot_words: usize,
     /// A slot for each bucket.
@@ -46,36 +46,41 @@ impl Staging {
         Self { buckets, idle: Mutex::default() }
     }
 
-    /// Lends a stage that no other thread is using.
-    pub fn with_stage(&self, fill: impl FnOnce(&mut Stage) -> io::Result<()>) -> io::Result<()> {
+    /// Lends a buffer that no other thread is using.
+    pub fn with_buffer(&self, fill: impl FnOnce(&mut StagingBuffer) -> io::Result<()>) -> io::Result<()> {
         let idle = self.idle.lock().pop();
-        let mut stage = idle.unwrap_or_else(|| {
+        let mut buffer = idle.unwrap_or_else(|| {
             let (buckets, count) = (self.buckets.clone(), self.buckets.count());
-            let words = (WORTHWHILE_WORDS * count).clamp(STAGE_WORDS, MOST_STAGE_WORDS);
+            let words = (WORTHWHILE_WORDS * count).clamp(BUFFER_WORDS, MOST_BUFFER_WORDS);
             let slot_words = (words / count.max(1)).clamp(SHORT_WORDS, SLOT_WORDS);
-            Stage { buckets, slot_words, words: vec![Word::default(); slot_words * count], filled: vec![0; count] }
+            StagingBuffer {
+                buckets,
+                slot_words,
+                words: vec![Word::default(); slot_words * count],
+                filled: vec![0; count],
+            }
         });
-        fill(&mut stage).map(|()| self.idle.lock().push(stage))
+        fill(&mut buffer).map(|()| self.idle.lock().push(buffer))
     }
 
-    /// Appends all that is held back to the buckets, and seals them. No stage may be in use.
+    /// Appends all that is held back to the buckets, and seals them. No buffer may be in use.
     pub fn finish(&self) -> io::Result<()> {
-        std::mem::take(&mut *self.idle.lock()).into_iter().try_for_each(Stage::flush_all)?;
+        std::mem::take(&mut *self.idle.lock()).into_iter().try_for_each(StagingBuffer::flush_all)?;
         self.buckets.seal();
         Ok(())
     }
 
-    /// The same on the threads of a node, if it has so many stages and buckets that this is faster.
+    /// The same on the threads of a node, if it has so many buffers and buckets that this is faster.
     pub fn finish_on(&self, team: &Team) -> Result<()> {
         if self.idle.lock().len() * self.buckets.count() > MOST_SLOTS_FOR_ONE_THREAD {
-            let stages = std::mem::take(&mut *self.idle.lock());
-            team.map(stages, |stage| Ok(stage.flush_all()?))?;
+            let buffers = std::mem::take(&mut *self.idle.lock());
+            team.map(buffers, |buffer| Ok(buffer.flush_all()?))?;
         }
         Ok(self.finish()?)
     }
 }
 
-impl Stage {
+impl StagingBuffer {
     /// Whether so many words would have to wait for another thread to get into a bucket.
     #[inline]
     pub(crate) fn would_wait(&self, bucket: usize, words: usize) -> bool {

@@ -150,9 +150,6 @@ enum Command {
     Simulate(thresh_simulate::Args),
     /// Score contigs against a known genome: how much they cover, how long they are, and how often they are wrong
     Score(thresh_simulate::ScoreArgs),
-    /// Run one node, for people who start nodes themselves
-    #[command(hide = true, mut_arg("peers", |peers| peers.required(true)))]
-    Node(args::Job),
     /// Stream reads into a running job
     Submit(client::submit::Args),
     /// Look up the exact counts of k-mers in a job started with --serve
@@ -245,12 +242,7 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
     let is_job = matches!(
         command,
-        Command::Assemble(_)
-            | Command::Node(_)
-            | Command::Evaluate(_)
-            | Command::Scaffold(_)
-            | Command::Count(_)
-            | Command::Matrix(_)
+        Command::Assemble(_) | Command::Evaluate(_) | Command::Scaffold(_) | Command::Count(_) | Command::Matrix(_)
     );
     if is_job || matches!(command, Command::Reference(_)) {
         tracing::info!("thresh {}", thresh_version::VERSION);
@@ -260,7 +252,7 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         memory::resume_huge_pages();
     }
     match command {
-        Command::Assemble(job) | Command::Node(job) => launch::run(job.of_assembly()?, log, hook),
+        Command::Assemble(job) => launch::run(job.of_assembly()?, log, hook),
         Command::Scaffold(args) => launch::run(args.into_job()?, log, hook),
         Command::Evaluate(args) => launch::run(args.into_job()?, log, hook),
         Command::Count(args) => launch::run(args.into_job()?, log, hook),

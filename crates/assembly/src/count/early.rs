@@ -26,8 +26,8 @@ use thresh_table::{Bins, Counter, Cutter, Origin, Plan, Routes, Spectra};
 use super::extrapolation::extrapolate;
 use super::inbox::Inbox;
 use super::input::Input;
-use super::parts::{part, parts_of};
 use super::placement::{self, Inventory, ShardSource};
+use super::quarters::{runs_of, stretches_in};
 use super::sample::PlanSampler;
 use super::waves::WAVE_OF_SHARD;
 use crate::reads::lengths_of;
@@ -194,8 +194,8 @@ impl EarlyStart<'_> {
             let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), Vec::new());
             self.send_while_others_read(&scatter, 0, tools, |(cutter, counter, spans, clipped), batch, post| {
                 let whole = batch.stretches(spans);
-                for quarters in parts_of(0, whole, plan.k()) {
-                    let part = part(whole, &quarters, plan.k(), clipped);
+                for quarters in runs_of(0, whole, plan.k()) {
+                    let part = stretches_in(whole, &quarters, plan.k(), clipped);
                     cutter.cut(part, Origin::Reads, &routes, |destination, message| {
                         let (owner, wave) = ends[destination as usize];
                         post.send(owner, wave as u64, message)

@@ -18,7 +18,7 @@ use thresh_pool::Pool;
 use thresh_table::{Bins, Counter, Plan};
 use tokio::sync::SetOnce;
 
-use super::parts::QUARTERS;
+use super::quarters::QUARTERS;
 
 /// From the lowest bits up, a message's tag has its first quarter, the number of its quarters, and the index of the inbox.
 const FIRST_BITS: u32 = 40;

@@ -1,7 +1,7 @@
 //! Divides a batch whose super-k-mers would be too many for one thread's memory, as those of FASTA are at a small k.
 //!
-//! Each batch has four *quarters*, which are numbered through the whole job. It is cut in one, two or four parts, and the
-//! message of a part says which quarters it stands for. The parts depend only on the batch and on k, so whoever cuts it again
+//! Each batch has four *quarters*, which are numbered through the whole job. It is cut in one, two or four *runs* of quarters, and the
+//! message of a run says which quarters it stands for. The runs depend only on the batch and on k, so whoever cuts it again
 //! after a fault makes the same ones.
 
 use std::ops::Range;
@@ -10,19 +10,19 @@ use thresh_dna::Stretches;
 use thresh_table::wire_bytes;
 
 pub(super) const QUARTERS: usize = 4;
-/// The super-k-mers of a part should take no more than this. Those of a usual batch of FASTQ do not, from k=19 on.
-const PART_BYTES: u64 = 7 << 20;
+/// The super-k-mers of a run should take no more than this. Those of a usual batch of FASTQ do not, from k=19 on.
+const RUN_BYTES: u64 = 7 << 20;
 
-/// The quarters of each part of the batch with this number.
-pub(super) fn parts_of(batch: usize, whole: Stretches, k: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+/// The quarters of each run of the batch with this number.
+pub(super) fn runs_of(batch: usize, whole: Stretches, k: usize) -> impl Iterator<Item = Range<usize>> + use<> {
     let kmers: usize = whole.spans.iter().map(|span| (span.len() + 1).saturating_sub(k)).sum();
-    let parts = (wire_bytes(k, kmers as u64).div_ceil(PART_BYTES) as usize).next_power_of_two().min(QUARTERS);
-    let (first, each) = (QUARTERS * batch, QUARTERS / parts);
+    let runs = (wire_bytes(k, kmers as u64).div_ceil(RUN_BYTES) as usize).next_power_of_two().min(QUARTERS);
+    let (first, each) = (QUARTERS * batch, QUARTERS / runs);
     (first..first + QUARTERS).step_by(each).map(move |start| start..start + each)
 }
 
 /// The stretches that hold the k-mers which start in these quarters of a batch, and no others.
-pub(super) fn part<'a>(
+pub(super) fn stretches_in<'a>(
     whole: Stretches<'a>,
     quarters: &Range<usize>,
     k: usize,
@@ -41,7 +41,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_k_mer_of_a_batch_is_in_exactly_one_part() {
+    fn each_k_mer_of_a_batch_is_in_exactly_one_run() {
         let (k, mut rng) = (15, fastrand::Rng::with_seed(1));
         let starts = |it: Stretches| Vec::from_iter(it.spans.iter().flat_map(|span| span.clone().skip(k - 1)));
         for (bases, longest, count) in [(0, 1, 1), (1_000_000, 300, 1), (4_000_000, 300, 2), (8_000_000, 5_000_000, 4)]
@@ -53,10 +53,10 @@ mod tests {
                 spans.push(start..end);
             }
             let whole = Stretches { packed: &[], spans: &spans };
-            let parts = Vec::from_iter(parts_of(7, whole, k));
-            assert_eq!(parts.len(), count);
-            assert!(parts.iter().cloned().flatten().eq(28..32));
-            assert!(parts.iter().flat_map(|it| starts(part(whole, it, k, &mut Vec::new()))).eq(starts(whole)));
+            let runs = Vec::from_iter(runs_of(7, whole, k));
+            assert_eq!(runs.len(), count);
+            assert!(runs.iter().cloned().flatten().eq(28..32));
+            assert!(runs.iter().flat_map(|it| starts(stretches_in(whole, it, k, &mut Vec::new()))).eq(starts(whole)));
         }
     }
 }

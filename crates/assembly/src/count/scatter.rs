@@ -15,8 +15,8 @@ use thresh_table::{Counter, Cutter, Plan, Routes, Sieve};
 use super::inbox::{self, Inbox, Inboxes};
 use super::input::Input;
 use super::notes::Notes;
-use super::parts::{QUARTERS, part, parts_of};
 use super::placement::{Inventory, ShardSource};
+use super::quarters::{QUARTERS, runs_of, stretches_in};
 use super::waves::{Held, LaterMessages, WAVES};
 
 /// Where the messages of one batch go.
@@ -113,13 +113,13 @@ pub(super) fn scatter<const W: usize>(
         input.scan(is_needed, tools, |(cutter, counter, spans, sieve, later), number, batch, origin| {
             let destinations = deliveries.destinations_for(number);
             let (whole, mut clipped) = (batch.stretches(spans), Vec::new());
-            for quarters in parts_of(number, whole, plan.k()) {
+            for quarters in runs_of(number, whole, plan.k()) {
                 // Only a batch of one part has notes.
                 let some = match quarters.len() {
                     QUARTERS => {
                         notes.get(number).map(|notes| sieve.sift(whole, plan.k(), &notes, &destinations.routes))
                     }
-                    _ => Some(part(whole, &quarters, plan.k(), &mut clipped)),
+                    _ => Some(stretches_in(whole, &quarters, plan.k(), &mut clipped)),
                 };
                 cutter.cut(some.unwrap_or(whole), origin, &destinations.routes, |destination, message| {
                     let (owner, inbox) = destinations.ends[destination as usize];

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use thresh_dna::{Instructions, Stretches, mix};
 use thresh_exchange::{Post, Result, Sink, Team};
 use thresh_reads::Batch;
-use thresh_shuffle::{RecordBuckets, Stage, Staging, Word};
+use thresh_shuffle::{RecordBuckets, Staging, StagingBuffer, Word};
 
 use super::bucket::Header;
 use super::locus::{PLACES, Read};
@@ -75,7 +75,7 @@ impl Hop {
     }
 
     #[inline(always)]
-    fn unpack(&self, mut padded: &[u8], tag: Tag, stage: &mut Stage) -> io::Result<()> {
+    fn unpack(&self, mut padded: &[u8], tag: Tag, buffer: &mut StagingBuffer) -> io::Result<()> {
         while padded.len() > Stretches::PADDING {
             let mut len = tag.usual_len.into();
             if padded[0] == OTHER_LENGTH {
@@ -93,11 +93,11 @@ impl Hop {
                 bases[words - 2] = (read.word(32 * (words - 2)) & u64::MAX >> (62 - (len - 1) % 32 * 2)).to_le_bytes();
             };
             if words <= 1 + BLOCK_WORDS {
-                stage.append_short::<{ 1 + BLOCK_WORDS }>(bucket, words, |record| fill(record))?;
+                buffer.append_short::<{ 1 + BLOCK_WORDS }>(bucket, words, |record| fill(record))?;
             } else {
                 let mut record = vec![Word::default(); words];
                 fill(&mut record);
-                stage.append(bucket, &record)?;
+                buffer.append(bucket, &record)?;
             }
         }
         Ok(())
@@ -107,10 +107,10 @@ impl Hop {
 impl Sink for Hop {
     fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
         let padded = [message, &[0; Stretches::PADDING]].concat();
-        self.staging.with_stage(|stage| {
+        self.staging.with_buffer(|buffer| {
             Instructions::best().run(
                 #[inline(always)]
-                || self.unpack(&padded, tag.into(), stage),
+                || self.unpack(&padded, tag.into(), buffer),
             )
         })
     }

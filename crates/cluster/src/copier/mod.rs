@@ -28,7 +28,7 @@ use crate::job::node_context::NodeContext;
 use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::view::{LEAST_LINK_TIMEOUT, View};
-use crate::protocol::{Durability, Request, Response, SpareRequest};
+use crate::protocol::{CopierRequest, Durability, Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
 use crate::source::{BatchId, BatchVersion, Source};
 use crate::spec::Location;
@@ -200,7 +200,7 @@ impl Copier {
         let config = &self.follower.config;
         let is_named_elsewhere = |file: &Source| own_files::is_named_elsewhere(config, manifest, file);
         let (rpc, mut answered) = (self.follower.rpc.unconnected(), 0);
-        let question = Request::Spare { job: manifest.job, request: SpareRequest::Files };
+        let question = Request::Copier { job: manifest.job, request: CopierRequest::Files };
         let mut asked = self.nodes_to_ask(manifest);
         asked.truncate(MOST_TAKERS);
         let ask = |node| rpc.call_unless_still(answer_limit(manifest), node, &question);
@@ -256,11 +256,11 @@ impl Copier {
             goal != Goal::Restored && (0..replicas.len()).all(|at| safety(takers, at, None).hosts == copies)
         };
         let keys = replicas.iter().map(|it| (it.version.id, it.version.digest)).collect();
-        let request = if verifies { SpareRequest::HoldsSound(keys) } else { SpareRequest::Holds(keys) };
-        let question = &Request::Spare { job: manifest.job, request };
+        let request = if verifies { CopierRequest::HoldsSound(keys) } else { CopierRequest::Holds(keys) };
+        let question = &Request::Copier { job: manifest.job, request };
         let limit = answer_limit(&manifest) + more_time + TIME_TO_VERIFY * u32::from(verifies);
-        let request = SpareRequest::KeepManifest(Box::new(manifest.clone()));
-        let introduction = &Request::Spare { job: manifest.job, request };
+        let request = CopierRequest::KeepManifest(Box::new(manifest.clone()));
+        let introduction = &Request::Copier { job: manifest.job, request };
         let ask = |node| async move {
             let mut answer = rpc.call_unless_still(limit, node, question).await;
             // Once the job has published, a blank node is more likely to be of the next one.
@@ -331,7 +331,7 @@ impl Copier {
     async fn send(&self, rpc: &RpcClient, job: u64, taker: &Taker, version: BatchVersion, patience: Duration) -> bool {
         let store = &self.follower.store;
         let tell = |request| async move {
-            let answer = rpc.call_unless_still(patience, taker.node, &Request::Spare { job, request }).await;
+            let answer = rpc.call_unless_still(patience, taker.node, &Request::Copier { job, request }).await;
             match answer {
                 Ok(Response::Done) => return true,
                 Ok(Response::Unwanted) => _ = self.unwanted.lock().insert((taker.node, version.id, version.digest)),
@@ -339,11 +339,11 @@ impl Copier {
             }
             false
         };
-        if !*taker.has_records.get_or_init(|| tell(SpareRequest::KeepRecords(store.stream_records()))).await {
+        if !*taker.has_records.get_or_init(|| tell(CopierRequest::KeepRecords(store.stream_records()))).await {
             return false;
         }
         let Some(batch) = store.fetch_unawaited(version).await else { return false };
-        tell(SpareRequest::KeepBatch(version, batch.bytes().clone())).await
+        tell(CopierRequest::KeepBatch(version, batch.bytes().clone())).await
     }
 
     /// Those that are likely to be alive come first, and among them the hosts with which this one is likely to share batches.
@@ -362,7 +362,7 @@ impl Copier {
     }
 
     /// Answers the copier of another node.
-    pub async fn answer(&self, job: u64, request: SpareRequest) -> Response {
+    pub async fn answer(&self, job: u64, request: CopierRequest) -> Response {
         let Follower { config, store, manifest, progress, contact, job_update, .. } = &*self.follower;
         let stays = || !progress.report().is_leaving && !contact.borrow().has_ended;
         let (refusal, limit) =
@@ -371,11 +371,11 @@ impl Copier {
             return Response::Refused("it is about to end".to_owned());
         }
         let is_blank = manifest.inspect(|_| ()).is_none() && store.is_empty();
-        if let SpareRequest::HoldsSound(versions) = &request {
+        if let CopierRequest::HoldsSound(versions) = &request {
             let _ = timeout(TIME_TO_VERIFY, join(store.verify(versions.clone().into_iter(), 0), store.sync())).await;
         }
         let written = match request {
-            SpareRequest::KeepManifest(offered) => {
+            CopierRequest::KeepManifest(offered) => {
                 if is_blank && self.follower.is_started_for(&offered) {
                     manifest.merge(JobManifest { is_blank: true, has_lost_touch: false, ..*offered });
                 }
@@ -386,21 +386,21 @@ impl Copier {
             }
             _ if is_blank => return Response::Introduce,
             _ if !manifest.has_saved(job) => return refusal,
-            SpareRequest::Holds(versions) | SpareRequest::HoldsSound(versions) => {
+            CopierRequest::Holds(versions) | CopierRequest::HoldsSound(versions) => {
                 return store.holds(versions).map_or(refusal, |held| Response::HeldAt(config.location.clone(), held));
             }
-            SpareRequest::Files => {
+            CopierRequest::Files => {
                 let files = manifest.inspect(|it| own_files::originals(config, it)).unwrap_or_default();
                 return Response::FilesAt(config.location.clone(), files);
             }
-            SpareRequest::KeepRecords(records) => {
+            CopierRequest::KeepRecords(records) => {
                 store.write(move |it| it.put_stream_records(records).map(|()| true), Durability::Write, limit).await
             }
-            SpareRequest::KeepBatch(version, bytes) => {
+            CopierRequest::KeepBatch(version, bytes) => {
                 let Some(batch) = Batch::decode(bytes).ok().filter(|it| it.digest() == version.digest) else {
                     return refusal;
                 };
-                let put = move |store: &Store| store.put_spare(version, &batch);
+                let put = move |store: &Store| store.put_extra(version, &batch);
                 store.write(put, Durability::Write, limit).await
             }
         };

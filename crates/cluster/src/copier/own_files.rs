@@ -49,7 +49,7 @@ fn is_original(file: &Source, facts: &FileFacts) -> bool {
     file.facts().is_some_and(|first| first.stamp == facts.stamp)
 }
 
-/// Makes spares of all batches of a file. It blocks.
+/// Makes extra replicas of all batches of a file. It blocks.
 pub(super) fn read(
     node: &Arc<NodeContext>,
     manifest: &JobManifest,
@@ -67,7 +67,7 @@ pub(super) fn read(
             return Err("it has been modified or moved".into());
         }
         let (id, epoch) = (BatchId { source: source.id, ordinal }, manifest.view.epoch);
-        node.store.put_spare(BatchVersion { id, digest: batch.digest(), epoch, origin }, &batch)?;
+        node.store.put_extra(BatchVersion { id, digest: batch.digest(), epoch, origin }, &batch)?;
         node.store.note_activity();
         Ok(())
     };

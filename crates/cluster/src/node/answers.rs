@@ -127,7 +127,7 @@ impl Node {
                 .show_work(context.store.sync())
                 .await
                 .map_or_else(|error| context.blame_own_disk(None, &error), |()| Response::Done),
-            Request::Spare { job, request } => self.copier.answer(job, request).await,
+            Request::Copier { job, request } => self.copier.answer(job, request).await,
             Request::Copy { key, version, part, body } => {
                 let limit = context.job_update.borrow().view.disk_timeout();
                 caller

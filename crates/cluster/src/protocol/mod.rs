@@ -131,14 +131,14 @@ pub(crate) enum Request {
         epoch: Option<u64>,
     },
     /// To any node of the job with this id that is not leaving, whether or not there is a team.
-    Spare { job: u64, request: SpareRequest },
+    Copier { job: u64, request: CopierRequest },
     /// To any node: which process is it?
     Incarnation,
 }
 
 /// What the [copier](crate::copier) asks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum SpareRequest {
+pub(crate) enum CopierRequest {
     /// Which of these batches, each with its digest, does it hold?
     Holds(Vec<(BatchId, u64)>),
     /// The same, once it has read as many of them as it can in a few seconds.
@@ -210,11 +210,11 @@ pub(crate) enum Response {
     SavedTwice,
     /// The answer to [`Request::Holds`], and to [`Request::PrepareClose`] once the list is saved.
     Held(Box<copies::Held>),
-    /// The answer to [`SpareRequest::Holds`], with where the node runs.
+    /// The answer to [`CopierRequest::Holds`], with where the node runs.
     HeldAt(Location, FixedBitSet),
-    /// The answer to [`SpareRequest::KeepBatch`] of a node that has no use for that version.
+    /// The answer to [`CopierRequest::KeepBatch`] of a node that has no use for that version.
     Unwanted,
-    /// The answer to [`SpareRequest::Files`], with where the node runs.
+    /// The answer to [`CopierRequest::Files`], with where the node runs.
     FilesAt(Location, Vec<SourceId>),
     Incarnation(u64),
     /// The answer to [`Request::Steal`].

@@ -1,6 +1,6 @@
 //! Takes the replicas that other nodes send [without a team](crate::copier), and says what there is to send.
 //!
-//! Such a *spare* belongs to no epoch. A team relies on its inventory, so the job's program sees it only from the next one on.
+//! Such an *extra* belongs to no epoch. A team relies on its inventory, so the job's program sees it only from the next one on.
 
 use std::io;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::binding::StreamRecords;
 use crate::source::BatchVersion;
 
 impl Store {
-    /// All replicas that may be needed, spares included.
+    /// All replicas that may be needed, extras included.
     pub fn all_replicas(&self) -> Vec<Replica> {
         let state = self.state.lock();
         state.replicas.values().filter(|it| !state.is_ruled_out(it.key())).cloned().collect()
@@ -32,7 +32,7 @@ impl Store {
         is_sound.then(|| held.map(|(at, _)| at).collect())
     }
 
-    /// How many replicas it lists, spares included.
+    /// How many replicas it lists, extras included.
     pub fn replica_count(&self) -> usize {
         self.state.lock().replicas.len()
     }
@@ -42,12 +42,12 @@ impl Store {
         self.fetch(version).await.inspect_err(|_| self.state.lock().has_dropped_replicas = true).ok()
     }
 
-    /// Writes a spare, unless a sound replica is already here, and does not sync it. Gives whether the store lists it now.
-    pub fn put_spare(&self, version: BatchVersion, batch: &Batch) -> io::Result<bool> {
+    /// Writes an extra, unless a sound replica is already here, and does not sync it. Gives whether the store lists it now.
+    pub fn put_extra(&self, version: BatchVersion, batch: &Batch) -> io::Result<bool> {
         self.state.lock().check_syncs()?;
         if self.get_version(version).is_err() {
             let (mut state, place) = self.append(|file, at| segment::write_replica(file, at, version, false, batch))?;
-            state.list(Replica { is_spare: true, ..Replica::of(version, false, batch)(place) });
+            state.list(Replica { is_extra: true, ..Replica::of(version, false, batch)(place) });
         }
         Ok(self.state.lock().replicas.contains_key(&(version.id, version.digest)))
     }

@@ -11,7 +11,7 @@
 //! | [`submit`] | Takes batches from clients, and refuses other reads than those that were acknowledged |
 //! | [`placement`] | Chooses the nodes that hold the further replicas |
 //! | [`replicator`] | Sends those |
-//! | `spares` | Takes the replicas that nodes send each other without a team |
+//! | `extras` | Takes the replicas that nodes send each other without a team |
 //! | `syncing` | Makes all that durable, and saves again what has been deleted |
 //! | `patrol` | Looks for damage to replicas that nothing else reads |
 //! | `dropped` | Voids the batches of a file that is read anew |
@@ -32,6 +32,7 @@
 //! - After a failed sync nothing is known of what is on the disk, and the store takes no more.
 
 mod dropped;
+mod extras;
 mod first_manifest;
 #[cfg(test)]
 mod formats;
@@ -45,7 +46,6 @@ mod proven;
 mod reading;
 pub mod replicator;
 mod segment;
-mod spares;
 mod streams;
 pub mod submit;
 mod syncing;
@@ -90,8 +90,8 @@ pub(crate) struct Replica {
     pub sketch: Option<Arc<Sketch>>,
     /// The size of the encoded batch.
     pub bytes: u64,
-    /// Whether it has come [without a team](spares) since the last inventory, and so is hidden from the job's program.
-    is_spare: bool,
+    /// Whether it has come [without a team](extras) since the last inventory, and so is hidden from the job's program.
+    is_extra: bool,
     file: Arc<dyn File>,
     offset: u64,
 }
@@ -107,7 +107,7 @@ impl Replica {
         let bytes = batch.bytes().len() as u64;
         let (is_last, summary) = (batch.is_last(), batch.summary().into());
         let sketch = is_first.then(|| Sketch::of(batch, &Sampling::default()).into());
-        move |(file, offset)| Self { version, is_first, is_last, summary, sketch, bytes, is_spare: false, file, offset }
+        move |(file, offset)| Self { version, is_first, is_last, summary, sketch, bytes, is_extra: false, file, offset }
     }
 
     fn key(&self) -> Key {
@@ -268,7 +268,7 @@ impl Store {
             // A sync would show it if the replica's file has been deleted meanwhile.
             let is_in_time = state.takes_batches_of(epoch);
             if let Some(replica) = state.replicas.get_mut(&key) {
-                replica.is_spare &= !is_in_time;
+                replica.is_extra &= !is_in_time;
                 let file = replica.file.clone();
                 state.note_unsynced(&file);
             }
@@ -370,7 +370,7 @@ impl State {
     /// The replicas under these names that the job's program may use.
     fn visible(&self, names: RangeInclusive<BatchId>) -> impl Iterator<Item = &Replica> {
         let all = self.replicas.range((*names.start(), 0)..=(*names.end(), u64::MAX));
-        all.filter(|&(&key, replica)| !replica.is_spare && !self.is_ruled_out(key)).map(|(_, replica)| replica)
+        all.filter(|&(&key, replica)| !replica.is_extra && !self.is_ruled_out(key)).map(|(_, replica)| replica)
     }
 
     /// Whether its stream has been closed without this version.

@@ -99,18 +99,18 @@ impl Store {
         }
     }
 
-    /// Tries again to read the replicas that could not be read, and lists those that now can be, along with the spares.
+    /// Tries again to read the replicas that could not be read, and lists those that now can be, along with the extras.
     pub fn retry_unreadable(&self) {
         {
             let mut state = self.state.lock();
             (state.has_dropped_replicas, state.has_begun) = (false, true);
-            state.replicas.values_mut().for_each(|replica| replica.is_spare = false);
+            state.replicas.values_mut().for_each(|replica| replica.is_extra = false);
         }
         self.scan_gaps(&self.activity, |_| true);
         self.list_readable(false);
     }
 
-    pub(super) fn list_readable(&self, is_spare: bool) {
+    pub(super) fn list_readable(&self, is_extra: bool) {
         let unreadable = self.state.lock().unreadable.clone();
         for replica in unreadable {
             let (read, mut state) = (self.read_or_mend(&replica), self.state.lock());
@@ -120,8 +120,8 @@ impl Store {
             if read.is_ok() {
                 self.note_activity();
                 let key = replica.key();
-                state.list(Replica { is_spare, ..replica });
-                state.replicas.entry(key).and_modify(|listed| listed.is_spare &= is_spare);
+                state.list(Replica { is_extra, ..replica });
+                state.replicas.entry(key).and_modify(|listed| listed.is_extra &= is_extra);
             }
         }
     }

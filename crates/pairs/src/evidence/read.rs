@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_rules::pairs::{Inserts, LONGEST_READ};
-use thresh_shuffle::{Record, Stage, Word};
+use thresh_shuffle::{Record, StagingBuffer, Word};
 
 use crate::bits::{BLOCK_WORDS, BitReader, BitWriter, width_of};
 use crate::setting::{END_BITS, place_of};
@@ -100,20 +100,20 @@ pub(crate) struct Read<'a> {
 impl<'a> Read<'a> {
     /// Appends the record of a read to a bucket, given its header and then its packed bases.
     #[inline(always)]
-    pub fn unpack(header: Header, bits: &mut BitReader, bucket: usize, stage: &mut Stage) -> io::Result<()> {
+    pub fn unpack(header: Header, bits: &mut BitReader, bucket: usize, buffer: &mut StagingBuffer) -> io::Result<()> {
         let (words, first) = (1 + header.len().div_ceil(32), bits.take_block(2 * header.len()));
         let fill = |room: &mut [Word]| {
             room[0] = header.0.to_le_bytes();
             room[1..].iter_mut().zip(first).for_each(|(room, word)| *room = word.to_le_bytes());
         };
         if words <= 1 + BLOCK_WORDS {
-            return stage.append_short::<{ 1 + BLOCK_WORDS }>(bucket, words, |room| fill(room));
+            return buffer.append_short::<{ 1 + BLOCK_WORDS }>(bucket, words, |room| fill(room));
         }
         let mut record = [Word::default(); 1 + 2 * BLOCK_WORDS];
         fill(&mut record);
         let rest = bits.take_block(2 * (header.len() - 32 * BLOCK_WORDS));
         record[1 + BLOCK_WORDS..].copy_from_slice(&rest.map(u64::to_le_bytes));
-        stage.append(bucket, &record[..words])
+        buffer.append(bucket, &record[..words])
     }
 
     /// Its header and its bases.

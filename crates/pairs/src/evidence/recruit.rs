@@ -12,7 +12,7 @@ use thresh_exchange::{Result, Task, Team};
 use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::{Recruit, Signature};
-use thresh_shuffle::{Record, RecordBuckets, RecordList, Stage, Word, counts_to_starts};
+use thresh_shuffle::{Record, RecordBuckets, RecordList, StagingBuffer, Word, counts_to_starts};
 
 use super::read::{Header, Read};
 use super::wanted::WantedEnds;
@@ -183,9 +183,9 @@ impl Recruits {
                 |(), streams| scan.work_off(|task| send(task, streams)),
                 setting.graph.ids().local_buckets(),
                 #[inline(always)]
-                move |bits: &mut BitReader, stage: &mut Stage| {
+                move |bits: &mut BitReader, buffer: &mut StagingBuffer| {
                     let (end, header) = Header::unpack(&own, bits);
-                    Read::unpack(header, bits, ids.local_bucket_of(end.unitig()), stage)
+                    Read::unpack(header, bits, ids.local_bucket_of(end.unitig()), buffer)
                 },
             )?,
         })

@@ -12,7 +12,7 @@ use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::Priority;
 use thresh_rules::pairs::spans::Span;
 use thresh_rules::pairs::tips::sole_overlap;
-use thresh_shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Stage, Word, all_to_all};
+use thresh_shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, StagingBuffer, Word, all_to_all};
 
 use super::anchors::Anchor;
 use super::join::{Join, Joins, Outcome};
@@ -153,7 +153,7 @@ impl Joins<'_> {
         // A bit for each end is far less than the spans that it saves, so it is taken even if the pool has no room.
         let _room = team.pool().try_reserve((ids.local().count() / 4) + 1, Priority::Working);
         let (own_ids, are_open) = (ids.clone(), self.open_bits(team)?);
-        let unpack = move |bits: &mut BitReader, stage: &mut Stage| {
+        let unpack = move |bits: &mut BitReader, buffer: &mut StagingBuffer| {
             let place = bits.take(end_bits(own_ids.local()));
             let neighbour = UnitigEnd::from_number(bits.take(all_bits));
             let span = Span { neighbour, distances: [(); 2].map(|()| bits.take(distance_bits) as u16) };
@@ -161,7 +161,7 @@ impl Joins<'_> {
                 return Ok(());
             }
             let end = UnitigEnd::at_place(own_ids.local().start, place as usize);
-            stage.append(own_ids.local_bucket_of(end.unitig()), &OfEnd(end, span).words().map(u64::to_le_bytes))
+            buffer.append(own_ids.local_bucket_of(end.unitig()), &OfEnd(end, span).words().map(u64::to_le_bytes))
         };
         all_to_all_packed(team, placed.batches.clone(), send, ids.local_buckets(), unpack)
     }

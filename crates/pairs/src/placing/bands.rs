@@ -1,6 +1,6 @@
 //! The entries that a node owns in a [packed index](super::packed_index).
 //!
-//! Its keys are divided into a few *parts*, and the entries of each stay in the messages that they came in. Those take 7 or 8
+//! Its keys are divided into a few *bands*, and the entries of each stay in the messages that they came in. Those take 7 or 8
 //! bytes for an entry, where a table takes 19.
 
 use std::io;
@@ -27,42 +27,42 @@ const BLOCK_BYTES: (u64, u64) = (4 << 10, 512 << 10);
 type Block = SpillCell<Vec<Word>>;
 
 /// The entries that one node owns.
-pub(super) struct Parts {
+pub(super) struct Bands {
     format: EntryFormat,
-    /// For each part, its least key and its blocks.
-    parts: Vec<(u64, Vec<Block>)>,
+    /// For each band, its least key and its blocks.
+    bands: Vec<(u64, Vec<Block>)>,
 }
 
 /// Takes the messages of entries as they arrive.
 pub(super) struct Collector {
     pool: Arc<Pool>,
     block_words: usize,
-    /// For each part, the block that is being filled and those that are full.
-    parts: Vec<Mutex<(Vec<Word>, Vec<Block>)>>,
+    /// For each band, the block that is being filled and those that are full.
+    bands: Vec<Mutex<(Vec<Word>, Vec<Block>)>>,
     entries: AtomicU64,
     _filling: Reservation,
 }
 
 impl Collector {
-    pub fn new(parts: usize, pool: &Arc<Pool>) -> io::Result<Self> {
-        let block_bytes = (pool.limit() / 16 / parts as u64).clamp(BLOCK_BYTES.0, BLOCK_BYTES.1) as usize;
+    pub fn new(bands: usize, pool: &Arc<Pool>) -> io::Result<Self> {
+        let block_bytes = (pool.limit() / 16 / bands as u64).clamp(BLOCK_BYTES.0, BLOCK_BYTES.1) as usize;
         Ok(Self {
             pool: pool.clone(),
             block_words: block_bytes / size_of::<Word>(),
-            parts: (0..parts).map(|_| Mutex::default()).collect(),
+            bands: (0..bands).map(|_| Mutex::default()).collect(),
             entries: 0.into(),
-            _filling: pool.reserve(parts * block_bytes)?,
+            _filling: pool.reserve(bands * block_bytes)?,
         })
     }
 
-    /// Gives the parts, which begin at these keys, and the number of their entries. All messages must have come.
-    pub fn finish(&self, format: EntryFormat, least_keys: &[u64]) -> io::Result<(Parts, usize)> {
-        let parts = self.parts.iter().zip(least_keys).map(|(part, &least_key)| {
-            let (last, mut blocks) = std::mem::take(&mut *part.lock());
+    /// Gives the bands, which begin at these keys, and the number of their entries. All messages must have come.
+    pub fn finish(&self, format: EntryFormat, least_keys: &[u64]) -> io::Result<(Bands, usize)> {
+        let bands = self.bands.iter().zip(least_keys).map(|(band, &least_key)| {
+            let (last, mut blocks) = std::mem::take(&mut *band.lock());
             blocks.push(self.keep(last)?);
             Ok((least_key, blocks))
         });
-        Ok((Parts { format, parts: parts.collect::<io::Result<_>>()? }, self.entries.load(Relaxed) as usize))
+        Ok((Bands { format, bands: bands.collect::<io::Result<_>>()? }, self.entries.load(Relaxed) as usize))
     }
 
     fn keep(&self, mut words: Vec<Word>) -> io::Result<Block> {
@@ -75,9 +75,9 @@ impl Sink for Collector {
     fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
         let (Tag { stream, records, .. }, words) = (Tag::from(tag), message.as_chunks().0);
         self.entries.fetch_add(records as u64, Relaxed);
-        let (part, mut full) = (&self.parts[stream], Vec::new());
+        let (band, mut full) = (&self.bands[stream], Vec::new());
         {
-            let filling = &mut part.lock().0;
+            let filling = &mut band.lock().0;
             if filling.len() + 1 + words.len() > filling.capacity() {
                 full = std::mem::replace(filling, Vec::with_capacity(self.block_words.max(1 + words.len())));
             }
@@ -86,33 +86,33 @@ impl Sink for Collector {
         }
         if !full.is_empty() {
             let block = self.keep(full)?;
-            part.lock().1.push(block);
+            band.lock().1.push(block);
         }
         Ok(())
     }
 }
 
-impl Parts {
-    /// Stages the entries of some parts that pass the filter if there is one, each for the bucket that `bucket_of` gives for its key.
+impl Bands {
+    /// Stages the entries of some bands that pass the filter if there is one, each for the bucket that `bucket_of` gives for its key.
     pub fn select(
         &self,
         team: &Team,
-        parts: Range<usize>,
+        bands: Range<usize>,
         filter: Option<&KeyFilter>,
         staging: &Staging,
         bucket_of: impl Fn(u64) -> usize + Sync,
     ) -> Result<()> {
-        let blocks = self.parts[parts].iter().flat_map(|(key, blocks)| blocks.iter().map(|block| (*key, block)));
+        let blocks = self.bands[bands].iter().flat_map(|(key, blocks)| blocks.iter().map(|block| (*key, block)));
         let blocks = Vec::from_iter(blocks);
         team.map((0..blocks.len()).collect(), |at| {
             blocks.get(at + 2 * team.threads()).inspect(|(_, later)| later.prefetch());
             let (least_key, block) = (blocks[at].0, blocks[at].1.read()?);
-            Ok(staging.with_stage(|stage| {
+            Ok(staging.with_buffer(|buffer| {
                 Instructions::best().run(
                     #[inline(always)]
                     || {
                         self.for_each_passing(&block, least_key, filter, |entry| {
-                            stage.append_short(bucket_of(entry.key), 2, |room| *room = entry.words())
+                            buffer.append_short(bucket_of(entry.key), 2, |room| *room = entry.words())
                         })
                     },
                 )

@@ -118,8 +118,8 @@ impl PackedEntry {
 pub(super) struct Routes<'a> {
     pub format: EntryFormat,
     pub homes: &'a Homes,
-    /// The number of parts of each node, which each have a stream.
-    pub parts: usize,
+    /// The number of bands of each node, which each have a stream.
+    pub bands: usize,
     pub filter: Option<&'a KeyFilter>,
 }
 
@@ -181,7 +181,7 @@ impl<'a, 'b> Entries<'a, 'b> {
     fn send(&mut self) -> Result<()> {
         let Self {
             take,
-            routes: Routes { format, homes, parts, filter },
+            routes: Routes { format, homes, bands, filter },
             streams,
             kmers,
             positions,
@@ -206,7 +206,7 @@ impl<'a, 'b> Entries<'a, 'b> {
                     questions.truncate(kept);
                 }
                 for (question, position) in questions.drain(..).zip(positions.drain(..)) {
-                    let Some(stream) = homes.builder_of(question.key(), *parts) else { continue };
+                    let Some(stream) = homes.builder_of(question.key(), *bands) else { continue };
                     *sent += 1;
                     streams.send(
                         stream,

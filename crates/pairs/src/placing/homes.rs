@@ -126,29 +126,29 @@ impl Homes {
         (0..self.tables()).filter(is_its).collect()
     }
 
-    /// The rank that has to build the table of a key, unless that has been kept. If each node has several `parts`, it is the
-    /// number of the part among those of all.
+    /// The rank that has to build the table of a key, unless that has been kept. If each node has several `bands`, it is the
+    /// number of the band among those of all.
     #[inline(always)]
-    pub fn builder_of(&self, key: u64, parts: usize) -> Option<usize> {
-        let Some(mended) = &self.mended else { return Some(self.run_of(key, parts)) };
+    pub fn builder_of(&self, key: u64, bands: usize) -> Option<usize> {
+        let Some(mended) = &self.mended else { return Some(self.run_of(key, bands)) };
         Some(mended.tables[self.table_of(key)]).filter(|it| it.is_new).map(|it| it.rank.into())
     }
 
-    /// Numbers the runs of keys that lie in one of the `parts` of one node. A mended index has only one part.
+    /// Numbers the runs of keys that lie in one of the `bands` of one node. A mended index has only one band.
     #[inline(always)]
-    pub fn run_of(&self, key: u64, parts: usize) -> usize {
+    pub fn run_of(&self, key: u64, bands: usize) -> usize {
         match &self.mended {
-            None if parts == 1 => self.shares.rank_of(key),
+            None if bands == 1 => self.shares.rank_of(key),
             None => {
-                let (share, part) = self.shares.locate(key, parts as u32);
-                share * parts + part as usize
+                let (share, band) = self.shares.locate(key, bands as u32);
+                share * bands + band as usize
             }
             Some(mended) => mended.tables[self.table_of(key)].run as usize,
         }
     }
 
-    /// The part that such a run lies in, if those of all nodes are numbered in the order of their ranks.
-    pub fn part_of(&self, run: usize) -> usize {
+    /// The band that such a run lies in, if those of all nodes are numbered in the order of their ranks.
+    pub fn band_of(&self, run: usize) -> usize {
         self.mended.as_ref().map_or(run, |mended| mended.runs[run])
     }
 }
@@ -168,7 +168,7 @@ mod tests {
         assert_eq!([0, 1, 2, 3].map(|rank| homes.new_tables(rank)), [[8], [9], [10], [11]]);
         let keys = (0..20).map(|table| u64::MAX / 40 * (2 * table + 1));
         assert!(keys.clone().filter_map(|key| homes.builder_of(key, 1)).eq(0..4));
-        let ranks = Vec::from_iter(keys.map(|key| homes.part_of(homes.run_of(key, 1))));
+        let ranks = Vec::from_iter(keys.map(|key| homes.band_of(homes.run_of(key, 1))));
         assert_eq!(ranks, [[0; 4], [1; 4], [0, 1, 2, 3], [2; 4], [3; 4]].concat());
 
         assert!(Homes::mended(survivors(&[0, 1, 3, 4]), 4, 0.2).is_none());

@@ -13,7 +13,7 @@ use thresh_graph::{Contigs, UnitigGraph};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::mate_pairs::SeedRules;
 use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position};
-use thresh_shuffle::{BucketId, BucketLayout, Inbox, Stage, all_to_all};
+use thresh_shuffle::{BucketId, BucketLayout, Inbox, StagingBuffer, all_to_all};
 
 use super::entries::{EntryFormat, Routes, least_keys, most_keys};
 use super::homes::{Homes, IndexMemo, Shape, Tables};
@@ -25,10 +25,10 @@ use crate::bits::BitReader;
 use crate::packed::{Streams, all_to_all_packed};
 use crate::totals::Totals;
 
-/// The tables of one part may take a byte for so many of the pool. An index of several parts is packed.
-const POOL_PER_PART_BYTE: u64 = 3;
+/// The tables of one band may take a byte for so many of the pool. An index of several bands is packed.
+const POOL_PER_BAND_BYTE: u64 = 3;
 
-/// One node's part of the index.
+/// One node's share of the index.
 pub(crate) struct AnchorIndex<'a> {
     source: Source<'a>,
     built: Arc<Built>,
@@ -98,7 +98,7 @@ impl Built {
     fn new(team: &Team, source: Source, memo: &IndexMemo) -> Result<Self> {
         let (ids, position_bits) = (source.ids().total(), source.position_bits());
         assert!(ids <= Position::MOST_UNITIGS, "the graph has too many unitigs");
-        // All nodes must have the same tables and parts, whatever their memory.
+        // All nodes must have the same tables and bands, whatever their memory.
         let shares = team.shares();
         let [own_share, greatest] =
             [shares.all().nth(team.rank()), shares.all().max()].map(|it| u64::from(it.unwrap_or(1)));
@@ -110,26 +110,26 @@ impl Built {
         })?;
         let node_keys = most_keys(&least_keys(team.size(), |key| shares.rank_of(key)));
         let bytes = Table::ENTRY_BYTES * ((u128::from(all_entries) * u128::from(node_keys)) >> FINGERPRINT_BITS) as u64;
-        let part_bytes = (least_limit / POOL_PER_PART_BYTE).max(LEAST_PASS_BYTES);
+        let band_bytes = (least_limit / POOL_PER_BAND_BYTE).max(LEAST_PASS_BYTES);
         // A small host has a small share, and must not keep the large ones from holding their tables.
-        let parts =
-            if bytes <= for_greatest_share / POOL_PER_PART_BYTE { 1 } else { bytes.div_ceil(part_bytes).max(1) };
-        let tables = bytes.div_ceil(Table::USUAL_BYTES.min(part_bytes / 4));
-        let tables = tables.max(Table::least_tables(node_keys, position_bits)).next_multiple_of(parts);
-        let mended = Homes::mended(kept, team.size(), part_bytes as f64 / (Table::ENTRY_BYTES * all_entries) as f64);
-        let (shape, parts) =
-            (Shape { shares: shares.all().collect(), tables_per_share: tables as u32 }, parts as usize);
-        let homes = Arc::new(mended.filter(|_| parts == 1).unwrap_or_else(|| Homes::new(shape)));
+        let bands =
+            if bytes <= for_greatest_share / POOL_PER_BAND_BYTE { 1 } else { bytes.div_ceil(band_bytes).max(1) };
+        let tables = bytes.div_ceil(Table::USUAL_BYTES.min(band_bytes / 4));
+        let tables = tables.max(Table::least_tables(node_keys, position_bits)).next_multiple_of(bands);
+        let mended = Homes::mended(kept, team.size(), band_bytes as f64 / (Table::ENTRY_BYTES * all_entries) as f64);
+        let (shape, bands) =
+            (Shape { shares: shares.all().collect(), tables_per_share: tables as u32 }, bands as usize);
+        let homes = Arc::new(mended.filter(|_| bands == 1).unwrap_or_else(|| Homes::new(shape)));
         let kept = memo.retain(&homes, team.rank());
 
         // Any node of a mended index may be sent any key.
         let (starts, own) = match homes.is_mended() {
             true => (least_keys(1, |_| 0), 0),
-            false => (least_keys(team.size() * parts, |key| homes.run_of(key, parts)), team.rank() * parts),
+            false => (least_keys(team.size() * bands, |key| homes.run_of(key, bands)), team.rank() * bands),
         };
-        let format = EntryFormat::new(ids, team.size() * parts, most_keys(&starts));
-        if parts > 1 {
-            let (least_keys, whole) = (starts[own..][..parts].to_vec(), Mutex::default());
+        let format = EntryFormat::new(ids, team.size() * bands, most_keys(&starts));
+        if bands > 1 {
+            let (least_keys, whole) = (starts[own..][..bands].to_vec(), Mutex::default());
             let packed = PackedIndex { least_keys, format, entries: all_entries, least_pool: least_limit, whole };
             return Ok(Self { homes, content: Content::Packed(packed) });
         }
@@ -141,13 +141,13 @@ impl Built {
             team,
             source.buckets(),
             |bucket, streams: &mut Streams| {
-                source.send(bucket, Routes { format, homes: &homes, parts, filter: None }, streams)
+                source.send(bucket, Routes { format, homes: &homes, bands, filter: None }, streams)
             },
             new.len(),
             #[inline(always)]
-            move |bits: &mut BitReader, stage: &mut Stage| {
+            move |bits: &mut BitReader, buffer: &mut StagingBuffer| {
                 let entry = format.take(bits, least_key).unpack();
-                stage.append_short(places[owners.table_of(entry.key)] as usize, 2, |room| *room = entry.words())
+                buffer.append_short(places[owners.table_of(entry.key)] as usize, 2, |room| *room = entry.words())
             },
         )?;
         source.totals.indexed_kmers.came_out(entries.words() / 2);
@@ -183,22 +183,22 @@ impl<'a> AnchorIndex<'a> {
     ) -> Result<(Vec<N>, Replies)> {
         // A question or an answer takes about a word.
         let Built { homes, content } = &*self.built;
-        let parts = if let Content::Packed(packed) = content { packed.least_keys.len() } else { 1 };
+        let bands = if let Content::Packed(packed) = content { packed.least_keys.len() } else { 1 };
         let askers = BucketLayout::with_buckets(team, most_tasks).with_volume(team, words);
-        let buckets_per_part = BucketLayout::for_words(team, words).buckets_per_node.div_ceil(parts);
-        let owners = BucketLayout::with_buckets(team, buckets_per_part * parts).with_volume(team, words);
+        let buckets_per_band = BucketLayout::for_words(team, words).buckets_per_node.div_ceil(bands);
+        let owners = BucketLayout::with_buckets(team, buckets_per_band * bands).with_volume(team, words);
         let (asked, inbox) =
             all_to_all(team, owners, items.into_iter().enumerate().collect(), |(task, item), outbox| {
                 let mut questions = Questions::default();
                 let notes = ask(item, &mut questions)?;
-                // Any bucket of the right part will do, since a node answers from all tables of a part at once.
-                let bucket = (team.rank() * most_tasks + task) % buckets_per_part;
+                // Any bucket of the right band will do, since a node answers from all tables of a band at once.
+                let bucket = (team.rank() * most_tasks + task) % buckets_per_band;
                 let asked = questions.send(
                     team.pool(),
-                    homes.run_of(u64::MAX, parts) + 1,
-                    |key| homes.run_of(key, parts),
+                    homes.run_of(u64::MAX, bands) + 1,
+                    |key| homes.run_of(key, bands),
                     askers.bucket_id(team.rank(), task),
-                    |keys, run| outbox.send((homes.part_of(keys) * buckets_per_part + bucket) as BucketId, &run),
+                    |keys, run| outbox.send((homes.band_of(keys) * buckets_per_band + bucket) as BucketId, &run),
                 )?;
                 Ok((notes, Mutex::new(Some(asked))))
             })?;

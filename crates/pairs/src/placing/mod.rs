@@ -4,6 +4,7 @@
 //! reads of its own batches. Only the fingerprints of k-mers travel, and the positions stay with the batch. The pairs
 //! that lie within one anchor give the sizes of the inserts.
 
+mod bands;
 mod entries;
 mod filter;
 mod fingerprints;
@@ -14,7 +15,6 @@ mod kmers;
 mod mate_pairs;
 mod middles;
 mod packed_index;
-mod parts;
 mod questions;
 mod reads;
 mod short_mates;

@@ -1,6 +1,6 @@
 //! An index that is too large to be kept as tables.
 //!
-//! Its entries are kept packed, in [`Parts`]. A lookup goes through those in a few passes. Each notes its questions in a
+//! Its entries are kept packed, in [`Bands`]. A lookup goes through those in a few passes. Each notes its questions in a
 //! [`KeyFilter`], and makes tables of only the entries that pass, which are a quarter of them at the most.
 //!
 //! The sequences take a third of the room of even those entries, and are there anyway. So if every node can hold a filter of all
@@ -14,16 +14,16 @@ use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
 use thresh_shuffle::{BucketLayout, Inbox, RecordBuckets, Staging, all_to_all};
 
+use super::bands::{Bands, Collector};
 use super::entries::{EntryFormat, Routes};
 use super::filter::KeyFilter;
 use super::homes::Homes;
-use super::parts::{Collector, Parts};
 use super::questions::{QuestionRun, answer};
 use super::source::Source;
 use super::table::Table;
 use crate::packed::{Streams, send_packed};
 
-/// A pass takes several parts if it then needs no more than a byte for so many of the pool. What it needs evicts other data.
+/// A pass takes several bands if it then needs no more than a byte for so many of the pool. What it needs evicts other data.
 const POOL_PER_PASS_BYTE: u64 = 8;
 /// However small the pool is, a pass may need this much, since each is a step of the whole team.
 pub(super) const LEAST_PASS_BYTES: u64 = 16 << 10;
@@ -33,14 +33,14 @@ const POOL_PER_FILTER_BYTE: u64 = 4;
 const FILTER_BYTES: u64 = 2;
 
 pub(super) struct PackedIndex {
-    /// The least key of each of this node's parts. All nodes have as many.
+    /// The least key of each of this node's bands. All nodes have as many.
     pub least_keys: Vec<u64>,
     pub format: EntryFormat,
     /// About the entries of all nodes, and the least of their pools.
     pub entries: u64,
     pub least_pool: u64,
     /// All of this node's entries, if the latest lookup has needed those.
-    pub whole: Mutex<Option<Arc<Parts>>>,
+    pub whole: Mutex<Option<Arc<Bands>>>,
 }
 
 /// One lookup in a packed index.
@@ -49,7 +49,7 @@ pub(super) struct Lookup<'a> {
     pub index: &'a PackedIndex,
     pub homes: &'a Homes,
     pub source: Source<'a>,
-    /// It has as many buckets for each part.
+    /// It has as many buckets for each band.
     pub questions: &'a Inbox,
     /// The layout of the replies.
     pub askers: BucketLayout,
@@ -71,14 +71,14 @@ impl Lookup<'_> {
         };
         // A question takes its own room and that in the filter, and may find an entry.
         let bytes = (4 + FILTER_BYTES) * questions + Table::ENTRY_BYTES * entries.min(questions + entries / 50);
-        let (parts, pass_bytes) = (self.parts(), (least_pool / POOL_PER_PASS_BYTE).max(LEAST_PASS_BYTES));
-        let passes = (bytes / team.size() as u64).div_ceil(pass_bytes).clamp(1, parts as u64) as usize;
+        let (bands, pass_bytes) = (self.bands(), (least_pool / POOL_PER_PASS_BYTE).max(LEAST_PASS_BYTES));
+        let passes = (bytes / team.size() as u64).div_ceil(pass_bytes).clamp(1, bands as u64) as usize;
         (0..passes)
-            .map(|pass| self.answer(&own, is_selected, pass * parts / passes..(pass + 1) * parts / passes))
+            .map(|pass| self.answer(&own, is_selected, pass * bands / passes..(pass + 1) * bands / passes))
             .collect()
     }
 
-    fn parts(&self) -> usize {
+    fn bands(&self) -> usize {
         self.index.least_keys.len()
     }
 
@@ -89,21 +89,21 @@ impl Lookup<'_> {
     }
 
     /// Sends all entries to their owners, or those that pass a filter.
-    fn collect(&self, filter: Option<&KeyFilter>) -> Result<Parts> {
+    fn collect(&self, filter: Option<&KeyFilter>) -> Result<Bands> {
         let Self { team, index: &PackedIndex { format, ref least_keys, .. }, homes, source, .. } = *self;
-        let routes = Routes { format, homes, parts: self.parts(), filter };
-        let collector = Arc::new(Collector::new(self.parts(), team.pool())?);
+        let routes = Routes { format, homes, bands: self.bands(), filter };
+        let collector = Arc::new(Collector::new(self.bands(), team.pool())?);
         let send = |bucket, streams: &mut Streams| source.send(bucket, routes, streams);
-        send_packed(team, source.buckets(), self.parts(), send, collector.clone())?;
-        let (parts, entries) = collector.finish(format, least_keys)?;
+        send_packed(team, source.buckets(), self.bands(), send, collector.clone())?;
+        let (bands, entries) = collector.finish(format, least_keys)?;
         source.totals.indexed_kmers.came_out(entries);
-        Ok(parts)
+        Ok(bands)
     }
 
-    /// Answers the questions about `some` of the parts. Those may have passed a filter already.
-    fn answer(&self, parts: &Parts, is_selected: bool, some: Range<usize>) -> Result<Inbox> {
+    /// Answers the questions about `some` of the bands. Those may have passed a filter already.
+    fn answer(&self, bands: &Bands, is_selected: bool, some: Range<usize>) -> Result<Inbox> {
         let Self { team, homes, source, questions: inbox, .. } = *self;
-        let share_of = |all: usize| some.start * all / self.parts()..some.end * all / self.parts();
+        let share_of = |all: usize| some.start * all / self.bands()..some.end * all / self.bands();
         let questions = team.map(share_of(inbox.buckets().count()).collect(), |bucket| inbox.take(bucket))?;
         let keys: u64 = questions.iter().flat_map(|it| it.records()).map(|run: QuestionRun| u64::from(run.keys)).sum();
         let tables_per_node = homes.shape.tables_per_share as usize;
@@ -120,7 +120,7 @@ impl Lookup<'_> {
                 })?;
             }
             let staging = Staging::new(entries.clone());
-            parts.select(team, some.clone(), filter.as_ref(), &staging, |key| homes.table_of(key) - first)?;
+            bands.select(team, some.clone(), filter.as_ref(), &staging, |key| homes.table_of(key) - first)?;
         }
         let built = team.map((0..numbers.len()).collect(), |bucket| {
             let table = source.table(&entries, bucket)?;

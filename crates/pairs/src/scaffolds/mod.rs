@@ -13,7 +13,7 @@ use thresh_rules::pairs::scaffolds::ScaffoldRules;
 
 use self::gaps::Gaps;
 use self::spans::{Ordinary, Spans};
-use self::spell::Parts;
+use self::spell::Joined;
 use crate::layout::Figures;
 use crate::placing::{Batches, MateLibraries, PlacedMatePairs, PlacedReads};
 use crate::setting::Setting;
@@ -49,7 +49,7 @@ pub(crate) fn add(
     let spell_longer = |sequences: &Sequences| {
         let (contigs, scaffolds) = (&sequences.contigs, sequences.scaffolds.as_ref());
         let carried = scaffolds.map(|it| spans.in_scaffolds(team, &rules, contigs.names(), it)).transpose()?;
-        let parts = scaffolds.map_or(Parts::Contigs(contigs), Parts::Scaffolds);
+        let parts = scaffolds.map_or(Joined::Contigs(contigs), Joined::Scaffolds);
         let gaps = Gaps::choose(team, &rules, parts.all().names(), carried.as_ref().unwrap_or(&spans))?;
         spell::scaffolds(team, &rules, parts, &gaps, &totals.scaffolded_contigs)
     };

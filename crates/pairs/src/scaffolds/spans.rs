@@ -12,7 +12,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::{Contig, Contigs, IdRanges, UnitigEnd, UnitigId};
 use thresh_rules::alternates::Location;
 use thresh_rules::pairs::scaffolds::{ContigReach, Reach, ScaffoldRules, Span, span_key};
-use thresh_shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, Stage, Word, all_to_all, total};
+use thresh_shuffle::{Inbox, Outbox, Record, RecordBuckets, RecordList, StagingBuffer, Word, all_to_all, total};
 
 use crate::bits::{BitReader, width_of};
 use crate::packed::{Streams, all_to_all_packed};
@@ -252,13 +252,13 @@ fn send_pairs(
         Ok(())
     };
     let (own_ids, ranges) = (ids.clone(), [ids.local(), all.clone()]);
-    let unpack = move |bits: &mut BitReader, stage: &mut Stage| {
+    let unpack = move |bits: &mut BitReader, buffer: &mut StagingBuffer| {
         let [own, other] = ranges.each_ref().map(|among| {
             let end = UnitigEnd::from_number(2 * among.start + bits.take(end_bits(among)));
             InAnchor(Reach { end, distance: bits.take(DISTANCE_BITS) as u16 })
         });
         let (bucket, words) = (own_ids.local_bucket_of(own.0.end.unitig()), [own.word(), other.word()]);
-        stage.append(bucket, &words.map(u64::to_le_bytes))
+        buffer.append(bucket, &words.map(u64::to_le_bytes))
     };
     all_to_all_packed(team, placed.batches.clone(), send, ids.local_buckets(), unpack)
 }

@@ -16,13 +16,13 @@ use crate::totals::Conserved;
 
 /// What is joined in one pass.
 #[derive(Clone, Copy)]
-pub(super) enum Parts<'a> {
+pub(super) enum Joined<'a> {
     Contigs(&'a Contigs),
     /// Those of the pass before.
     Scaffolds(&'a Contigs),
 }
 
-impl<'a> Parts<'a> {
+impl<'a> Joined<'a> {
     pub fn all(self) -> &'a Contigs {
         let (Self::Contigs(all) | Self::Scaffolds(all)) = self;
         all
@@ -65,7 +65,7 @@ impl<'a> Member<'a> {
 pub(super) fn scaffolds(
     team: &Team,
     rules: &ScaffoldRules,
-    parts: Parts,
+    parts: Joined,
     gaps: &Gaps,
     checksums: &Conserved,
 ) -> Result<Vec<StoredContigs>> {
@@ -82,10 +82,10 @@ pub(super) fn scaffolds(
         contigs.try_for_each(bucket, |name, contig| {
             visits.clear();
             match parts {
-                Parts::Contigs(_) => {
+                Joined::Contigs(_) => {
                     Visit { start: 0, len: contig.sequence.len(), unitig: name, is_reversed: false }.write(&mut visits)
                 }
-                Parts::Scaffolds(_) => contig.visits().for_each(|visit| visit.write(&mut visits)),
+                Joined::Scaffolds(_) => contig.visits().for_each(|visit| visit.write(&mut visits)),
             }
             let mut lower_case = Vec::new();
             contig.lower_case().for_each(|stretch| stretch.write(&mut lower_case));

@@ -7,7 +7,7 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use super::trace::Part;
+use super::trace::Turn;
 use super::{StepUse, Times, Trace, briefly, median};
 
 /// The system counts the cores' time too coarsely to judge a shorter step.
@@ -23,7 +23,7 @@ pub(super) struct Network {
 
 impl Network {
     pub fn measure(trace: &Trace) -> Self {
-        let judge = |(_, parts): (_, Vec<Part>)| {
+        let judge = |(_, parts): (_, Vec<Turn>)| {
             let typical = |figure: fn(&StepUse) -> f64| median(parts.iter().map(|part| figure(part.used)));
             let bytes_per_second = typical(|it| it.sent().max(it.received()) / it.seconds().max(LEAST_JUDGED_SECONDS));
             let cpu_per_byte = typical(|it| it.other_cpu().max(0.0) / (it.sent() + it.received()).max(1.0));
@@ -109,7 +109,7 @@ impl CoreUse {
     ///
     /// The counters cover the whole step. What the node has used before the barrier is taken to be spread evenly over that time,
     /// and likewise what it has used at the barrier. The network and the disk are taken to be busy when thresh is.
-    pub(super) fn of(part: &Part, done: f64, times: &Times, network: &Network) -> Self {
+    pub(super) fn of(part: &Turn, done: f64, times: &Times, network: &Network) -> Self {
         let (used, cores) = (part.used, part.cores());
         let [working, waiting] = [done.min(times.most_done), (times.most_done - done).max(0.0)];
         let share = |part: f64, whole: f64| if whole > 0.0 { (part / whole).min(1.0) } else { 0.0 };

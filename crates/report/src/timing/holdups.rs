@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::cores::Network;
-use super::trace::Part;
+use super::trace::Turn;
 use super::{StepTime, StepUse, Times, Trace, briefly, median};
 
 const NAMED_NODES: usize = 10;
@@ -31,10 +31,10 @@ pub enum Cause {
 }
 
 impl Cause {
-    pub(super) fn of(last: &Part, parts: &[Part], origin: f64, times: &Times, network: &Network) -> Self {
+    pub(super) fn of(last: &Turn, parts: &[Turn], origin: f64, times: &Times, network: &Network) -> Self {
         let half_tail = (times.last_done - times.most_done) / 2.0;
         let excess = |figure: &dyn Fn(&StepUse) -> f64| {
-            let of_a_core = |part: &Part| figure(part.used) / part.cores();
+            let of_a_core = |part: &Turn| figure(part.used) / part.cores();
             of_a_core(last) - median(parts.iter().map(of_a_core))
         };
         let losses = [

@@ -120,7 +120,7 @@ pub struct Trace {
 
 /// One node's part in one step.
 #[derive(Clone, Copy)]
-pub(super) struct Part<'a> {
+pub(super) struct Turn<'a> {
     pub rank: usize,
     pub node: &'a NodeSteps,
     pub used: &'a StepUse,
@@ -128,7 +128,7 @@ pub(super) struct Part<'a> {
     pub begin: f64,
 }
 
-impl Part<'_> {
+impl Turn<'_> {
     pub fn end(&self) -> f64 {
         self.begin + self.used.seconds()
     }
@@ -159,7 +159,7 @@ impl Trace {
     }
 
     /// Each step, with the parts of the nodes that have a record of it. There is at least one.
-    pub(super) fn steps(&self) -> impl Iterator<Item = (&StepName, Vec<Part<'_>>)> {
+    pub(super) fn steps(&self) -> impl Iterator<Item = (&StepName, Vec<Turn<'_>>)> {
         let mut rests = Vec::from_iter(self.nodes.iter().zip(&self.starts).map(|(it, &start)| (&it.steps[..], start)));
         let steps = self.names.iter().map(move |name| {
             let (wanted, mut parts) = ((name.epoch as u32, name.step), Vec::new());
@@ -168,7 +168,7 @@ impl Trace {
                     && (used.epoch, used.step) <= wanted
                 {
                     if (used.epoch, used.step) == wanted {
-                        parts.push(Part { rank, node: &self.nodes[rank], used, begin: *begin });
+                        parts.push(Turn { rank, node: &self.nodes[rank], used, begin: *begin });
                     }
                     (*rest, *begin) = (later, *begin + used.seconds());
                 }
@@ -184,7 +184,7 @@ impl Trace {
                         received_kb\tother_cpu_ms\tdisk_ms\tepoch\thost\n"
             .to_owned();
         for (number, (StepName { epoch, phase, kind, place, .. }, parts)) in (1..).zip(self.steps()) {
-            for part @ Part { rank, node, used, begin } in parts {
+            for part @ Turn { rank, node, used, begin } in parts {
                 let ms = |seconds: f64| (1e3 * seconds).round() as i64;
                 let [begin, done, end] = [begin, part.done(), part.end()].map(ms);
                 let [cpu, stolen, other, disk] = [used.cpu(), used.stolen(), used.other_cpu(), used.disk()].map(ms);

@@ -66,7 +66,7 @@ pub(super) fn origins(groups: &[(Group, f64)], ends: &[[JunctionEnd; 2]]) -> Vec
     let levels = Vec::from_iter(successors(Some(FIRST_LEVEL), |it| Some(2.0 * it)).take_while(|&it| it <= deepest));
     for level in levels.into_iter().rev().chain([0.0]) {
         let ends = Vec::from_iter(ends.iter().copied().filter(|&(_, unitig)| groups[unitig].1 >= level));
-        for part in Part::all(groups, &ends) {
+        for part in Component::all(groups, &ends) {
             let shortest = SHORTEST_MOLECULE[usize::from(level > 0.0 || may_lack_links)];
             let Some(origin) = part.origin(groups, &origins, level == 0.0, shortest) else { continue };
             for &unitig in &part.unitigs {
@@ -97,13 +97,13 @@ fn valley(groups: &[(Group, f64)]) -> f64 {
 
 /// Unitigs that are connected with each other.
 #[derive(Clone, Default)]
-struct Part {
+struct Component {
     unitigs: Vec<usize>,
     /// The junctions at which much of the depth that comes does not go on among them.
     open_ends: usize,
 }
 
-impl Part {
+impl Component {
     /// The parts of the unitigs that have these sorted ends.
     fn all(groups: &[(Group, f64)], ends: &[(JunctionEnd, usize)]) -> Vec<Self> {
         let mut parents = Vec::from_iter(0..groups.len());

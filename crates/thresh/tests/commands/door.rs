@@ -60,7 +60,7 @@ fn a_stranger_can_neither_vote_nor_join() {
     let (sandbox, peers) = (Sandbox::new(), peer_addresses(3));
     let start = |rank: usize, secret: &str| {
         let place = format!("--peers {} --job-name job --rank {rank} --secret-file {secret}", peers.join(","));
-        sandbox.start_logged(&format!("node {OPTIONS} {place} --stream s -o out{rank}"), &format!("log{rank}"))
+        sandbox.start_logged(&format!("assemble {OPTIONS} {place} --stream s -o out{rank}"), &format!("log{rank}"))
     };
     let (_first, _stranger) = (start(0, "secret"), start(1, "other"));
     // Two of three elect a leader well within the time for which a node waits before it says this.

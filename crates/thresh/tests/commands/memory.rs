@@ -425,8 +425,9 @@ fn the_memory_of_the_program_that_starts_a_node_is_not_taken_for_its_own() {
     let (sandbox, peer) = (Sandbox::new(), &crate::common::peer_addresses(1)[0]);
     sandbox.write_shares_of_reads(1);
     let ballast = std::hint::black_box(vec![1_u8; 256 << 20]);
-    sandbox
-        .run(&format!("node --peers {peer} --job-name job --rank 0 --threads 1 --memory 128M {UNITIGS} -o out 0.fq"));
+    sandbox.run(&format!(
+        "assemble --peers {peer} --job-name job --rank 0 --threads 1 --memory 128M {UNITIGS} -o out 0.fq"
+    ));
     assert!(sandbox.json("out/run.json")["per_node"][0]["peak_rss_bytes"].as_u64().unwrap() < ballast.len() as u64);
 }
 

@@ -73,7 +73,7 @@ fn a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_cha
 fn a_running_job_keeps_others_out_of_its_folders_even_if_they_use_force() {
     let sandbox = sandbox();
     let [peers, other_peers] = [(); 2].map(|()| peer_addresses(2).join(","));
-    let (local, node) = ("assemble --nodes 2", format!("node --peers {peers} --job-name job --rank"));
+    let (local, node) = ("assemble --nodes 2", format!("assemble --peers {peers} --job-name job --rank"));
     for commands in [vec![local.to_owned()], vec![format!("{node} 0"), format!("{node} 1")]] {
         let start = |command| sandbox.start(&format!("{command} {OPTIONS} --force --stream reads -o out"));
         let job: Vec<_> = commands.iter().map(start).collect();
@@ -85,7 +85,7 @@ fn a_running_job_keeps_others_out_of_its_folders_even_if_they_use_force() {
             format!("{local} --state-dir elsewhere -o out"),
             format!("{local} --state-dir out/state -o other"),
             format!(
-                "node --peers {other_peers} --job-name job --rank 0 --pause-limit 1 --state-dir out/state -o other"
+                "assemble --peers {other_peers} --job-name job --rank 0 --pause-limit 1 --state-dir out/state -o other"
             ),
             "reference -o out".to_owned(),
         ] {
@@ -105,7 +105,7 @@ fn a_node_that_slept_through_the_end_of_its_job_does_not_bring_its_reads_into_th
     let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
     let contact = format!("--peers {peers} --job-name job --secret-file secret");
     let start = |rank, job, reads| {
-        let args = format!("node {OPTIONS} {contact} --rank {rank} -o {job}{rank} {reads}");
+        let args = format!("assemble {OPTIONS} {contact} --rank {rank} -o {job}{rank} {reads}");
         sandbox.start_logged(&args, &format!("{job}{rank}.log"))
     };
     let [first, second, mut sleeper] = [(0, "--stream s"), (1, ""), (2, "1.fq")].map(|(r, it)| start(r, "old", it));
@@ -136,7 +136,7 @@ fn jobs_may_follow_each_other_at_once_at_the_same_addresses() {
             let jobs = [("first", OPTIONS), ("other", &other_options), ("third", OPTIONS), ("same", OPTIONS)];
             scope.spawn(move || {
                 for (job, options) in jobs {
-                    sandbox.run(&format!("node {options} {contact} -o {job}{rank} 0.fq"));
+                    sandbox.run(&format!("assemble {options} {contact} -o {job}{rank} 0.fq"));
                 }
             });
         }
@@ -151,7 +151,7 @@ fn a_node_of_the_next_job_does_not_take_the_place_of_one_that_has_died_in_this_o
     for serve in ["", "--serve"] {
         let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
         let contact = format!("--peers {peers} --job-name job --secret-file secret");
-        let node = |rank, out| format!("node {OPTIONS} {contact} {serve} --stream s --rank {rank} -o {out}{rank}");
+        let node = |rank, out| format!("assemble {OPTIONS} {contact} {serve} --stream s --rank {rank} -o {out}{rank}");
         let mut job = Vec::from([0, 1, 2].map(|rank| sandbox.start(&node(rank, "this"))));
         sandbox.wait_for_members(&contact, 3);
         drop(job.remove(0));
@@ -213,7 +213,7 @@ fn force_replaces_what_another_serving_job_has_left_but_not_what_this_one_has_pu
 
     let contact = format!("--peers {peers} --job-name job --secret-file secret");
     let start =
-        |rank| sandbox.start(&format!("node {OPTIONS} {contact} --serve --force --stream s --rank {rank} -o out"));
+        |rank| sandbox.start(&format!("assemble {OPTIONS} {contact} --serve --force --stream s --rank {rank} -o out"));
     let old = sandbox.read("out/contigs.fa");
     let job = [0, 1].map(start);
     sandbox.wait_for_members(&contact, 2);
@@ -245,7 +245,7 @@ fn a_client_goes_by_the_out_that_it_is_given_beside_a_state_folder() {
     let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
     let start = |rank, out| {
         let place = format!("--peers {peers} --rank {rank} --job-name same --secret-file secret --state-dir s{rank}");
-        sandbox.start(&format!("node {OPTIONS} {place} --stream s -o {out}"))
+        sandbox.start(&format!("assemble {OPTIONS} {place} --stream s -o {out}"))
     };
     let contact = "--state-dir s0 --secret-file secret";
     let [first, others @ ..] = [0, 1, 2].map(|rank| start(rank, "this"));
@@ -274,7 +274,7 @@ fn submit_while_the_last_job_runs(next_name: &str) {
     let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
     let start = |rank, name, out| {
         let place = format!("--peers {peers} --rank {rank} --job-name {name} --secret-file secret");
-        sandbox.start(&format!("node {OPTIONS} {place} --stream s -o {out}{rank}"))
+        sandbox.start(&format!("assemble {OPTIONS} {place} --stream s -o {out}{rank}"))
     };
     let [first, others @ ..] = [0, 1, 2].map(|rank| start(rank, "this", "this"));
     sandbox.wait_for_members("-o this1 --secret-file secret", 3);

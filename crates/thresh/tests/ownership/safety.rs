@@ -337,8 +337,9 @@ fn a_node_that_no_longer_names_its_reads_is_not_given_their_contigs() {
 fn a_node_of_a_job_with_another_name_is_refused() {
     let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
     let contact = format!("--peers {peers} --secret-file key");
-    let node =
-        |rank, name, reads| format!("node {OPTIONS} {contact} --rank {rank} --job-name {name} -o {name}{rank} {reads}");
+    let node = |rank, name, reads| {
+        format!("assemble {OPTIONS} {contact} --rank {rank} --job-name {name} -o {name}{rank} {reads}")
+    };
     let mut job = Vec::from([0, 1].map(|rank| sandbox.start(&node(rank, "this", ""))));
     until("a leader", || sandbox.status(&format!("{contact} --job-name this")).is_some());
     assert!(sandbox.fail(&format!("{} --pause-limit 10", node(2, "next", "1.fq"))).contains("job_name"));

@@ -154,6 +154,6 @@ impl Sender {
         let loses_turn =
             |&rank: &usize| !self.is_on_own_host[rank] && self.slow.lock().loses_turn(rank, is_behind(rank));
         let targets = next();
-        if placement.has_spare_partner() && targets.first().is_some_and(loses_turn) { next() } else { targets }
+        if placement.has_partner_in_reserve() && targets.first().is_some_and(loses_turn) { next() } else { targets }
     }
 }

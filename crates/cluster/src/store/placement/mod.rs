@@ -131,7 +131,7 @@ impl Placement {
     }
 
     /// Whether there are enough partners to pass over one that is slow.
-    pub fn has_spare_partner(&self) -> bool {
+    pub fn has_partner_in_reserve(&self) -> bool {
         self.partners.len() >= LEAST_PARTNERS_TO_PASS_OVER
     }
 
@@ -139,7 +139,7 @@ impl Placement {
     pub fn without_slow_partner(mut self, speeds: &[u8]) -> Self {
         let rated = || self.partners.iter().map(|&rank| (usize::from(speeds[rank]), rank));
         if let Some(((least, slowest), (most, _))) = rated().min().zip(rated().max())
-            && self.has_spare_partner()
+            && self.has_partner_in_reserve()
             && 4 * least <= 3 * most
         {
             self.partners.retain(|&rank| rank != slowest);
@@ -150,7 +150,7 @@ impl Placement {
     /// The same, but it adds further hosts to pass over a partner that has at most half of this member's speed.
     pub fn around_slow_partner(self, speeds: &[u8]) -> Self {
         let is_slow = |&rank: &usize| speeds[rank] <= speeds[self.rank] / 2;
-        let needs_more = !self.has_spare_partner() && self.partners.iter().any(is_slow);
+        let needs_more = !self.has_partner_in_reserve() && self.partners.iter().any(is_slow);
         if needs_more { self.over_hosts(LEAST_PARTNERS_TO_PASS_OVER) } else { self }.without_slow_partner(speeds)
     }
 

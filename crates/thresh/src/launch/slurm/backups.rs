@@ -14,7 +14,7 @@ use thresh_cluster::Outcome;
 use thresh_files::{Access, Lock};
 
 use super::peer_list::PeerList;
-use super::{spares, state_place};
+use super::{fallbacks, state_place};
 use crate::args::Job;
 use crate::output::end::End;
 use crate::process::patience::Patience;
@@ -59,7 +59,7 @@ impl Backups {
                 if let Some(number) = other.node.filter(|it| !nodes_here.contains(it))
                     && let Ok(_lock) = state.lock_task(id, number, Duration::ZERO)
                 {
-                    let _ = spares::unite(&state.folder(id, Some(node)), other);
+                    let _ = fallbacks::unite(&state.folder(id, Some(node)), other);
                 }
             }
             let room = state.free_bytes() / 2 / nodes_here.len() as u64;

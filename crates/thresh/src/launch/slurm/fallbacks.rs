@@ -14,17 +14,17 @@ use crate::state::{NodeDir, StateDir};
 
 /// Gives the state folder in which this task is to resume a job that has its folders in `first`.
 pub fn choose(first: &StateDir, job: &Found, task: usize) -> Result<StateDir> {
-    let spare_in = |state: &StateDir| state.path().join(format!("spare-{task}"));
+    let fallback_in = |state: &StateDir| state.path().join(format!("spare-{task}"));
     if first.lock_task(job.id, task, TIME_TO_DIE).is_err() {
         await_end_of_most(first, job)?;
     }
-    let all = Vec::from_iter(std::iter::successors(Some(first.clone()), |it| StateDir::existing(&spare_in(it))));
+    let all = Vec::from_iter(std::iter::successors(Some(first.clone()), |it| StateDir::existing(&fallback_in(it))));
     let mut free = all.iter().filter_map(|it| Some((it, it.lock_task(job.id, task, TIME_TO_DIE).ok()?)));
-    let Some((chosen, _lock)) = free.next() else { return StateDir::create(&spare_in(&all[all.len() - 1])) };
-    for (spare, lock) in free.rev() {
-        unite(&chosen.folder(job.id, Some(task)), &spare.folder(job.id, Some(task)))?;
+    let Some((chosen, _lock)) = free.next() else { return StateDir::create(&fallback_in(&all[all.len() - 1])) };
+    for (fallback, lock) in free.rev() {
+        unite(&chosen.folder(job.id, Some(task)), &fallback.folder(job.id, Some(task)))?;
         drop(lock);
-        spare.remove_if_unused();
+        fallback.remove_if_unused();
     }
     Ok(chosen.clone())
 }
@@ -42,10 +42,10 @@ fn await_end_of_most(state: &StateDir, job: &Found) -> Result<()> {
 }
 
 /// Leaves the work of both folders, and what both know, in `own`. That stays in its place, since other tasks may be reading it.
-pub fn unite(own: &NodeDir, spare: &NodeDir) -> Result<()> {
-    match (own.mark()?, spare.mark()?) {
+pub fn unite(own: &NodeDir, fallback: &NodeDir) -> Result<()> {
+    match (own.mark()?, fallback.mark()?) {
         (_, None) => Ok(()),
-        (None, Some(_)) => spare.move_to(own),
-        (Some(_), Some(mark)) => crate::record::empty_into(spare, own, mark.job),
+        (None, Some(_)) => fallback.move_to(own),
+        (Some(_), Some(mark)) => crate::record::empty_into(fallback, own, mark.job),
     }
 }

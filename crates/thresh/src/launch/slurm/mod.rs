@@ -6,12 +6,12 @@
 //! It claims a folder that its host has, and the list of peers numbers the nodes to match.
 
 mod backups;
+mod fallbacks;
 mod flags;
 mod last_step;
 mod missed_job;
 mod peer_list;
 mod rendezvous;
-mod spares;
 mod state_place;
 mod time_limit;
 
@@ -375,7 +375,7 @@ impl Task<'_> {
             .iter()
             .filter(|it| !are_shared || is_of_task(it))
             .filter(|_| self.step.local_task == 0 && folders.len() > self.step.tasks_here)
-            // A spare stands in for one that a frozen task still has.
+            // A fallback stands in for one that a frozen task still has.
             .filter(|it| {
                 !are_shared || self.state.lock_task(it.id, it.node.unwrap_or_default(), Duration::ZERO).is_ok()
             })

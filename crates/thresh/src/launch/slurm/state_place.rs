@@ -74,7 +74,7 @@ pub fn choose(
     // With more folders than tasks, the hosts probably share them.
     let shared_by_hosts = jobs.filter(|it| it.folders.len() > step.tasks_here || state.path() == shared.path());
     match shared_by_hosts.max_by_key(|it| (it.record.command == Some(identity.command), it.record.generation)) {
-        Some(resumed) => super::spares::choose(&state, &resumed, step.task),
+        Some(resumed) => super::fallbacks::choose(&state, &resumed, step.task),
         None => Ok(state),
     }
 }

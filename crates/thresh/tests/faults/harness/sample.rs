@@ -55,7 +55,7 @@ impl Assembly {
             Self::Evaluation => "evaluate",
             Self::Table => "count",
             Self::Matrix => "matrix",
-            _ => "node",
+            _ => "assemble",
         }
     }
 

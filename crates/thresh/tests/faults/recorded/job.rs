@@ -32,7 +32,7 @@ pub struct Plan {
     pub expected: Expected,
     /// The reads of each stream, unless they are in files.
     pub reads: Vec<Vec<String>>,
-    /// The inputs and options of `thresh node`, but for streams and `--serve`, which follow from what is expected.
+    /// The inputs and options of `thresh assemble`, but for streams and `--serve`, which follow from what is expected.
     pub options: Vec<String>,
     pub shares_out: bool,
     /// Whether nodes run in network namespaces. If not, partitions are skipped.
@@ -80,7 +80,7 @@ impl RecordedJob {
         let secret = format!("--secret-file={}", job.path("secret").display());
         let contact = vec![format!("--peers={peers}"), format!("--job-name={}", job.setup.name), secret];
 
-        let verb = if options.iter().any(|it| it == "--assembly") { "evaluate" } else { "node" };
+        let verb = if options.iter().any(|it| it == "--assembly") { "evaluate" } else { "assemble" };
         let mut command = [vec![thresh.clone()], words(verb), contact.clone(), options].concat();
         command.extend((0..expected.streams.len()).map(|stream| format!("--stream={stream}")));
         command.extend(expected.serves.then(|| "--serve".to_owned()));

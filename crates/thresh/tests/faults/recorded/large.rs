@@ -310,7 +310,7 @@ fn other_jobs(run: &mut Run) -> Waited {
     for node in 0..=2 * NODES_PER_HOST {
         run.job.record_fault("another job", &[]);
         let args = format!(
-            "node --peers {peers} --job-name other --rank {node} --secret-file secret --force --pause-limit 0 -o other"
+            "assemble --peers {peers} --job-name other --rank {node} --secret-file secret --force --pause-limit 0 -o other"
         );
         let mut other = Command::new(&run.input.thresh);
         other.args(words(&args)).args(["other.fa", "--state-dir"]).arg(run.job.with_job(|job| job.state_dir(node)));
