@@ -245,7 +245,7 @@ impl Link {
             if silences == 0 {
                 transit.listen();
             }
-            match timeout(limit, stream.take(wanted as u64).read_buf(&mut bytes)).await {
+            match timeout(limit, transit.attend(stream.take(wanted as u64).read_buf(&mut bytes))).await {
                 Ok(Ok(0)) => return Err(Failure::Broken("the peer closed it".to_owned())),
                 Ok(Ok(count)) => {
                     silences = 0;
@@ -369,6 +369,22 @@ mod tests {
         frame::seal(&mut ping, frame::OVERHEAD, 0, 0, Kind::Ping, Default::default());
         far.write_all(&ping).await.unwrap();
         assert!(matches!(timeout(limit * 9 / 8, team.interruption()).await, Ok(Interrupted::Link { peer: 1, .. })));
+    }
+
+    #[test]
+    fn a_link_is_not_silent_while_its_bytes_wait_for_a_busy_thread() {
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let ((near, mut far), main, readers) = (tokio::io::duplex(1024), runtime(), runtime());
+        let setup = Setup { link_readers: Some(readers.handle().clone()), ..first_of(2, false) };
+        let team = main.block_on(async { Team::new(setup, vec![near]) });
+        let give_readers_a_turn = || readers.block_on(async { tokio::time::sleep(TAIL_PING_DELAY).await });
+        let is_silent = || team.inflows().all(|(_, inflow)| !inflow.silence.is_zero());
+        give_readers_a_turn();
+        assert!(is_silent());
+        main.block_on(far.write_all(&[1])).unwrap();
+        assert!(!is_silent());
+        give_readers_a_turn();
+        assert!(is_silent());
     }
 
     #[test]

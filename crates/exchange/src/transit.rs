@@ -7,9 +7,15 @@
 //! A frame counts only while the reader is ready for it. So a link is not busy because its sender is late, or has run
 //! ahead, and frames that travel together count once.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::task::coop::has_budget_remaining;
 use tokio::time::Instant;
 
 use crate::frame::Stamp;
@@ -28,13 +34,29 @@ pub struct Inflow {
     pub bytes: u64,
     /// The frames that have arrived.
     pub frames: u64,
-    /// For how long the reader has now been waiting without getting a byte.
+    /// For how long the reader has now been waiting without getting a byte. It is zero while the reader only waits for its thread.
     pub silence: Duration,
 }
 
 pub(crate) struct Transit {
     began: Instant,
     state: Mutex<State>,
+    bell: Arc<Bell>,
+}
+
+/// Wakes a link's reader, and remembers that until the reader has run.
+///
+/// One thread may read hundreds of links into a sink that waits for a disk. A reader's turn can then be seconds away.
+struct Bell {
+    has_rung: AtomicBool,
+    reader: Mutex<Waker>,
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.has_rung.store(true, SeqCst);
+        self.reader.lock().wake_by_ref();
+    }
 }
 
 #[derive(Default)]
@@ -57,7 +79,8 @@ impl State {
 
 impl Default for Transit {
     fn default() -> Self {
-        Self { began: Instant::now(), state: Mutex::default() }
+        let bell = Arc::new(Bell { has_rung: false.into(), reader: Waker::noop().clone().into() });
+        Self { began: Instant::now(), state: Mutex::default(), bell }
     }
 }
 
@@ -91,7 +114,22 @@ impl Transit {
 
     pub fn inflow(&self) -> Inflow {
         let state = self.state.lock();
-        Inflow { silence: state.listening_since.map_or(Duration::ZERO, |since| since.elapsed()), ..state.inflow }
+        let since = state.listening_since.filter(|_| !self.bell.has_rung.load(SeqCst));
+        Inflow { silence: since.map_or(Duration::ZERO, |since| since.elapsed()), ..state.inflow }
+    }
+
+    /// Runs a read of the link, so that the wait for the reader's thread is not taken for silence.
+    pub async fn attend<T>(&self, read: impl Future<Output = T>) -> T {
+        let (mut read, bell) = (pin!(read), Waker::from(self.bell.clone()));
+        poll_fn(|context| {
+            self.bell.reader.lock().clone_from(context.waker());
+            self.bell.has_rung.store(false, SeqCst);
+            let polled = read.as_mut().poll(&mut Context::from_waker(&bell));
+            // Tokio may put off the wake of a task that has used up its turn.
+            self.bell.has_rung.fetch_or(polled.is_pending() && !has_budget_remaining(), SeqCst);
+            polled
+        })
+        .await
     }
 
     pub fn listen(&self) {
