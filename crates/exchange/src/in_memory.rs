@@ -186,7 +186,7 @@ mod tests {
             Team::run_on_grid(grid, 1, 4096, u64::MAX, |team| {
                 let end_early = |post: &crate::Post| {
                     post.send(0, 0, &[1])?;
-                    post.end();
+                    post.end()?;
                     while team.rank() == 0 && finished.load(SeqCst) + 1 < team.size() {
                         std::thread::sleep(Duration::from_millis(1));
                     }

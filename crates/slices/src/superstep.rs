@@ -200,7 +200,7 @@ impl<'a> Reading<'a> {
                     lending::send(post, (own[at], slice), lent)
                 };
                 team.for_each(own.len(), SliceReader::default, lend)?;
-                post.end();
+                post.end()?;
                 self.saver.map_and_save(Vec::<()>::new(), Ok).map(drop)
             })?)?;
         }

@@ -105,7 +105,7 @@ impl Held {
                 })?;
             }
             if busy_senders.fetch_sub(1, SeqCst) == 1 {
-                post.end();
+                post.end()?;
             }
             Ok(())
         };

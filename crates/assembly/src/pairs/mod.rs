@@ -149,6 +149,7 @@ fn join<'a>(
     let waypoints = &TaskWaypoints { context, batches: batches.numbers, memo: &memo.placements, placements };
     let [store, second_store] = &[0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });
     let input = Input { graph: &assembly.graph, rules, batches, memo, store, waypoints, totals };
+    team.hurry(Urgency::High);
     let on_indexed = || {
         team.catch_up_with(Urgency::High)?;
         context.enter(rules.k, ANCHOR);

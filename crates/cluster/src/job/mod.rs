@@ -124,16 +124,11 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
         return Err(reporter.fail(updates.outcome_of_bad_input(glued.to_string())));
     }
     let stages = trimmed.context();
-    if spec.serve && instead.is_some() {
-        let short = split.context();
-        serve_lookups(
-            &node.query_index,
-            member.view.epoch,
-            &TrimmedReads::new(&short, &cache.tails)?.context(),
-            pooled,
-        )?;
-    } else if spec.serve {
-        serve_lookups(&node.query_index, member.view.epoch, &stages, pooled)?;
+    if spec.serve {
+        // Lookups are answered from the short reads, even if long ones are assembled in their place.
+        let counted = split.context();
+        let counted = instead.as_ref().map(|_| TrimmedReads::new(&counted, &cache.tails)).transpose()?;
+        serve_lookups(&node.query_index, member.view.epoch, &counted.as_ref().unwrap_or(&trimmed).context(), pooled)?;
     }
     finish(&publisher, || {
         let finished = match thresh_assembly::are_hifi(&short) {

@@ -1,14 +1,14 @@
 //! Work that each node does in the background of the next steps, and of whose end all nodes learn without a message.
 //!
-//! Every step is a barrier. So if each node waits for its own work before it begins a certain step, all work is done once that
-//! step has ended. That step is named as late as possible, since one slow host may take seconds over what the others do at once.
-//! Meanwhile such work should wait for its node's [`Leisure`], of which the host that the team is waiting for has none.
+//! Every step is a barrier. So if each node waits for its own work before it ends a certain step, all work is done once that
+//! step is over. That step is named as late as possible, since one slow host may take seconds over what the others do at once.
+//! For a while such work should wait for its node's [`Leisure`], of which the host that the team is waiting for has none.
 
 use std::io;
 use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::Team;
 use crate::{Interrupted, Result};
@@ -16,7 +16,9 @@ use crate::{Interrupted, Result};
 /// One node's part of some work in the background.
 pub(super) struct Behind {
     urgency: Urgency,
-    /// The step before which it must be done, once that has been named.
+    /// Whether the next exchange is to wait for it.
+    is_hurried: bool,
+    /// The step that waits for it, once that is known.
     due: Option<u32>,
     /// It is taken once that has been waited for.
     outcome: Option<oneshot::Receiver<Result<()>>>,
@@ -36,14 +38,28 @@ pub enum Urgency {
     Now,
 }
 
-/// Tells when a node is waiting at a barrier.
+/// What decides whether work in the background may go on.
+#[derive(Default)]
+pub(super) struct Mood {
+    pub is_at_barrier: bool,
+    /// How often the work of each urgency has been [hurried](Team::hurry).
+    hurries: [u32; 4],
+}
+
+/// Tells when a node has time for some work in the background.
 #[derive(Clone)]
-pub struct Leisure(watch::Receiver<bool>);
+pub struct Leisure {
+    mood: watch::Receiver<Mood>,
+    urgency: Urgency,
+    hurries: u32,
+    end: Instant,
+}
 
 impl Leisure {
-    /// Resolves once it is, or after the `limit`.
+    /// Resolves once the node is waiting at a barrier, or after the `limit`. Work that has been hurried or has had its time does not wait.
     pub async fn wait(mut self, limit: Duration) {
-        drop(timeout(limit, self.0.wait_for(|&is_waiting| is_waiting)).await);
+        let has_time = |it: &Mood| it.is_at_barrier || it.hurries[self.urgency as usize] != self.hurries;
+        drop(timeout_at(self.end.min(Instant::now() + limit), self.mood.wait_for(has_time)).await);
     }
 }
 
@@ -60,23 +76,24 @@ impl Team {
         self.spawn(async move {
             tokio::select! { biased; _ = interrupted.wait_for(Option::is_some) => {}, it = work => drop(done.send(it)) }
         });
-        self.behind.lock().push(Behind { urgency, due: None, outcome: Some(outcome), then: Box::new(then) });
-        self.hurry(Urgency::Now);
+        let due = (urgency == Urgency::Now).then(|| self.steps.begun() + 1);
+        let (outcome, then) = (Some(outcome), Box::new(then));
+        self.behind.lock().push(Behind { urgency, is_hurried: false, due, outcome, then });
     }
 
-    /// That of this node.
-    pub fn leisure(&self) -> Leisure {
-        Leisure(self.is_at_barrier.subscribe())
+    /// That of this node, for work that begins now and should give way for at most so long.
+    pub fn leisure(&self, urgency: Urgency, time: Duration) -> Leisure {
+        let hurries = self.mood.borrow().hurries[urgency as usize];
+        Leisure { mood: self.mood.subscribe(), urgency, hurries, end: Instant::now() + time }
     }
 
-    /// Has the next step wait for the work that is at least so urgent. Gives whether it will wait for any. The whole team must call this.
-    pub fn hurry(&self, least: Urgency) -> bool {
-        let (next, mut behind) = (self.steps.begun() + 1, self.behind.lock());
-        behind.iter_mut().filter(|it| it.urgency >= least).for_each(|it| _ = it.due.get_or_insert(next));
-        behind.iter().any(|it| it.due == Some(next))
+    /// Has the next exchange wait at its end for the work that is at least so urgent. The whole team must call this.
+    pub fn hurry(&self, least: Urgency) {
+        self.behind.lock().iter_mut().for_each(|it| it.is_hurried |= it.urgency >= least);
+        self.mood.send_modify(|it| it.hurries[least as usize..].iter_mut().for_each(|count| *count += 1));
     }
 
-    /// Returns once all that has been [begun](Self::do_behind) is done on all nodes. That takes a step if there is any.
+    /// Returns once all that has been [begun](Self::do_behind) is done on all nodes. That takes a step unless an exchange has waited for it.
     #[track_caller]
     pub fn catch_up(&self) -> Result<()> {
         self.catch_up_with(Urgency::Low)
@@ -85,10 +102,18 @@ impl Team {
     /// The same for the work that is at least so urgent.
     #[track_caller]
     pub fn catch_up_with(&self, least: Urgency) -> Result<()> {
-        if self.hurry(least) {
+        self.hurry(least);
+        if self.set_hurried_due(self.steps.begun() + 1) {
             self.all_reduce((), |(), ()| ())?;
         }
         self.finish_work_behind()
+    }
+
+    /// Has a step wait for the work that has been hurried. Gives whether it will wait for any work.
+    pub(super) fn set_hurried_due(&self, step: u32) -> bool {
+        let mut behind = self.behind.lock();
+        behind.iter_mut().filter(|it| it.is_hurried).for_each(|it| _ = it.due.get_or_insert(step));
+        behind.iter().any(|it| it.due == Some(step))
     }
 
     /// Does what must precede the next step.
@@ -96,6 +121,11 @@ impl Team {
         let next = self.steps.begun() + 1;
         let over = Vec::from_iter(self.behind.lock().extract_if(.., |it| it.due.is_some_and(|due| due < next)));
         over.into_iter().try_for_each(|it| (it.then)())?;
+        self.await_due_work()
+    }
+
+    /// Waits for this node's part of the work for which a step has been named.
+    pub(super) fn await_due_work(&self) -> Result<()> {
         let take = |it: &mut Behind| it.due.and_then(|_| it.outcome.take());
         let due = Vec::from_iter(self.behind.lock().iter_mut().filter_map(take));
         for outcome in due {
@@ -114,6 +144,8 @@ mod tests {
     use tokio::sync::Semaphore;
 
     use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
 
     #[test]
     fn steps_go_on_beside_the_work_and_what_follows_it_sees_that_of_all_nodes_done() {
@@ -140,7 +172,8 @@ mod tests {
                     team.catch_up().unwrap();
                 } else {
                     team.hurry(Urgency::Medium);
-                    (0..2).for_each(|_| step());
+                    team.exchange(|_| Ok(())).unwrap();
+                    step();
                 }
             });
             assert_eq!(seen.load(SeqCst), 3 * 3);
@@ -150,15 +183,48 @@ mod tests {
     #[test]
     fn work_that_waits_for_leisure_is_done_only_once_its_node_waits() {
         Team::run_in_memory(2, 1, |team| {
-            let (leisure, (done, is_done)) = (team.leisure(), std::sync::mpsc::channel());
+            let (leisure, (done, is_done)) = (team.leisure(Urgency::Low, HOUR), std::sync::mpsc::channel());
             let work = async move {
-                leisure.wait(Duration::from_secs(3600)).await;
+                leisure.wait(HOUR).await;
                 done.send(()).map_err(|_| Interrupted::Dissolved)
             };
             team.do_behind(Urgency::Low, work, || Ok(()));
             is_done.recv_timeout(Duration::from_millis(50)).unwrap_err();
             team.catch_up().unwrap();
             is_done.try_recv().unwrap();
+        });
+    }
+
+    #[test]
+    fn work_stops_giving_way_once_it_is_hurried_or_has_had_its_time() {
+        Team::run_in_memory(1, 1, |team| {
+            let [low, high] = [Urgency::Low, Urgency::High].map(|it| team.leisure(it, HOUR));
+            team.hurry(Urgency::Medium);
+            let (brief, later) = (team.leisure(Urgency::Low, Duration::ZERO), team.leisure(Urgency::High, HOUR));
+            let goes_on = |it: Leisure| async { tokio::time::timeout(Duration::from_millis(20), it.wait(HOUR)).await };
+            let outcomes = [low, high, brief, later].map(|it| team.wait_for_self(goes_on(it)).unwrap().is_ok());
+            assert_eq!(outcomes, [false, true, true, false]);
+        });
+    }
+
+    #[test]
+    fn an_exchange_goes_on_beside_hurried_work_and_ends_after_it() {
+        Team::run_in_memory(3, 1, |team| {
+            let ((open, gate), is_done) = (oneshot::channel(), Arc::new(AtomicUsize::new(0)));
+            let done = is_done.clone();
+            let work = async move {
+                gate.await.unwrap();
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                done.store(1, SeqCst);
+                Ok(())
+            };
+            team.do_behind(Urgency::High, work, || Ok(()));
+            team.hurry(Urgency::High);
+            team.all_reduce((), |(), ()| ()).unwrap();
+            team.exchange(|_| open.send(()).map_err(|()| Interrupted::Dissolved)).unwrap();
+            assert_eq!(is_done.load(SeqCst), 1);
+            team.catch_up().unwrap();
+            assert_eq!(team.steps.begun(), 2);
         });
     }
 }

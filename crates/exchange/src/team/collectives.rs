@@ -58,10 +58,14 @@ impl Post<'_> {
 
     /// Says that this node has sent its last message. That goes without saying when it stops producing, but a node
     /// that calls this can go on with other work, and holds up nobody.
-    pub fn end(&self) {
-        if !self.has_ended.swap(true, Relaxed) && self.light.is_none() {
-            self.team.switch.post(self.step, *self.sums.lock());
+    pub fn end(&self) -> Result<()> {
+        if !self.has_ended.swap(true, Relaxed) {
+            self.team.await_due_work()?;
+            if self.light.is_none() {
+                self.team.switch.post(self.step, *self.sums.lock());
+            }
         }
+        Ok(())
     }
 
     /// Resolves when all nodes have ended, and every message for this node has been delivered.
@@ -104,6 +108,7 @@ impl Team {
 
     fn open_exchange(&self, volume: Volume, sink: &Arc<dyn Sink>) -> Result<Post<'_>> {
         let (step, mut light) = (self.begin_step()?, None);
+        self.set_hurried_due(step);
         if volume == Volume::Light {
             light = Some(LightRouter::new(self.grid_in_step(step), self.rank()).into());
         } else {
@@ -113,7 +118,7 @@ impl Team {
     }
 
     fn finish_exchange(&self, post: Post, sink: &dyn Sink) -> Result<Sums> {
-        post.end();
+        post.end()?;
         let Some(router) = post.light else {
             self.wait_at_barrier(post.finished())?;
             return Ok(self.switch.team_sums());

@@ -24,7 +24,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use self::behind::Behind;
+use self::behind::{Behind, Mood};
 pub use self::behind::{Leisure, Urgency};
 pub use self::collectives::{Post, Volume};
 pub use self::conversation::Crew;
@@ -61,7 +61,7 @@ pub struct Team {
     runtime: Handle,
     steps: Steps,
     behind: Mutex<Vec<Behind>>,
-    is_at_barrier: watch::Sender<bool>,
+    mood: watch::Sender<Mood>,
     sharing: Sharing,
     presence: Arc<PresenceMeter>,
     dealing: Dealing,
@@ -126,7 +126,7 @@ impl Team {
             runtime: Handle::current(),
             steps: Steps::default(),
             behind: Mutex::default(),
-            is_at_barrier: watch::Sender::new(false),
+            mood: watch::Sender::default(),
             sharing: Sharing::default(),
             presence: Arc::default(),
             dealing: Dealing::default(),
@@ -374,9 +374,9 @@ impl Team {
         let is_observed = self.steps.observer.get().is_some();
         let processor_time = || if is_observed { self.scheduler.processor_time() } else { Duration::ZERO };
         let (start, used) = (Instant::now(), processor_time());
-        self.is_at_barrier.send_replace(true);
+        self.mood.send_modify(|it| it.is_at_barrier = true);
         let result = self.wait(future);
-        self.is_at_barrier.send_replace(false);
+        self.mood.send_modify(|it| it.is_at_barrier = false);
         self.steps.add_time_at_barrier(start.elapsed(), processor_time().saturating_sub(used));
         result
     }

@@ -84,13 +84,13 @@ async fn await_leisure(leisure: Option<Leisure>) {
     }
 }
 
-/// Sends some copies, at this node's `leisure` if that is given. A slow receiver delays no other.
+/// Sends some copies, at this node's `leisure` if that is given, and with so many of the usual `windows` under way. A slow receiver delays no other.
 pub(super) async fn send(
     replicator: Arc<Replicator>,
     scheduler: Arc<dyn Scheduler>,
     (key, version): KeyAndVersion,
     copies: Vec<Copy>,
-    leisure: Option<Leisure>,
+    (leisure, windows): (Option<Leisure>, usize),
 ) -> Result<()> {
     let (largest, replicator) = (copies.iter().map(|(.., record)| record.length).max().unwrap_or(0), &replicator);
     let send = |(peer, part, record): Copy| {
@@ -115,7 +115,7 @@ pub(super) async fn send(
     };
     let mut by_peer = BTreeMap::<usize, Vec<Copy>>::new();
     copies.into_iter().for_each(|copy| by_peer.entry(copy.0).or_default().push(copy));
-    let at_once = at_once_in_background(largest);
+    let at_once = windows * at_once_in_background(largest);
     let for_each_peer = at_once.div_ceil(by_peer.len().max(1));
     let send_all = |copies: Vec<Copy>| stream::iter(copies).map(Ok).try_for_each_concurrent(for_each_peer, &send);
     stream::iter(by_peer.into_values()).map(Ok).try_for_each_concurrent(at_once, send_all).await

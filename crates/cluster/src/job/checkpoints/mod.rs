@@ -1,7 +1,7 @@
 //! Keeps the checkpoints of the assembly's stages on the nodes' disks.
 //!
 //! A node writes each part that it contributes to its own disk, and goes on with its work. The [`copies`] travel to its partners while
-//! both ends wait at barriers, so they cost next to nothing to a host that the team is waiting for. Saving thus takes no step, and a loss
+//! both ends wait at barriers, so they cost little to a host that the team is waiting for. After [`TIME_AT_LEISURE`] they wait no more. Saving thus takes no step, and a loss
 //! until the copies have arrived costs the work since the checkpoint before. Under churn the next step waits for them. Otherwise each has
 //! an [`Urgency`]. It is high for the second copy of a replacement that makes others needless, medium for its third, and low for all else.
 //! See `journal/copies-behind-the-work.md`.
@@ -28,6 +28,7 @@ mod survey;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -48,6 +49,14 @@ const SUMMARY_ONLY: u64 = 0;
 
 /// The copies of each part of a replacement, in a team of as many hosts.
 const COPIES: usize = 3;
+
+/// For so long the copies of a checkpoint give way to the work. A slow host would otherwise keep it from being whole for ten seconds.
+const TIME_AT_LEISURE: Duration = Duration::from_secs(2);
+
+/// A team soon waits for the copies of a replacement, and an exchange slows each round trip. So a node has more of them under way, if its
+/// pool has so many bytes for each usual window, and up to so many windows.
+const POOL_PER_WINDOW: u64 = 1 << 30;
+const MOST_WINDOWS: u64 = 4;
 
 /// The checkpoints as one node sees them in one epoch.
 pub(super) struct DiskCheckpoints<'a> {
@@ -124,7 +133,7 @@ impl<'a> DiskCheckpoints<'a> {
             let targets = member.placement.targets(&holders[&part], copies, lacking.len()).into_iter();
             lacking.extend(targets.filter(|&rank| !self.is_supplier(rank)).map(|rank| (rank, part, record.clone())));
         }
-        Ok(copies::send(self.replicator.clone(), self.scheduler.clone(), (key, held.version), lacking, None))
+        Ok(copies::send(self.replicator.clone(), self.scheduler.clone(), (key, held.version), lacking, (None, 1)))
     }
 
     fn create(&self, key: u64, version: u64, description: &Description, parts: usize) -> Result<Arc<Writer>> {
@@ -211,8 +220,11 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let (numbers, description) =
             (parts.numbers(team), Description { writers: team.size(), summary: summary.into() });
         let writer = self.create(key, version, &description, numbers.len())?;
-        let leisure = (!self.member.is_under_churn).then(|| team.leisure());
-        self.incoming.open((key, version), writer.clone(), team.interrupter(), leisure.clone());
+        let is_in_use = |it: &u64| *it != key && role_of(*it) == Role::Replacement && self.in_use.lock().contains(it);
+        let replaces_any = role == Role::Replacement && !self.on_disk.lock().keys().all(is_in_use);
+        let urgency = if replaces_any { Urgency::High } else { Urgency::Low };
+        let leisure = |urgency| (!self.member.is_under_churn).then(|| team.leisure(urgency, TIME_AT_LEISURE));
+        self.incoming.open((key, version), writer.clone(), team.interrupter(), leisure(urgency));
 
         let tally = Tally { rank: team.rank(), parts: numbers.len() }.number();
         let write = |(index, number)| Ok((number as u64, writer.append(number as u64, &part(index)?)?));
@@ -229,13 +241,13 @@ impl Checkpoints for DiskCheckpoints<'_> {
             further.extend(targets.pop_if(|_| is_further));
             first.extend(targets);
         }
-        let send = |copies| {
-            copies::send(self.replicator.clone(), self.scheduler.clone(), (key, version), copies, leisure.clone())
+        let windows = if replaces_any { (team.pool().limit() / POOL_PER_WINDOW).clamp(1, MOST_WINDOWS) } else { 1 };
+        let send = |copies, urgency| {
+            let pace = (leisure(urgency), windows as usize);
+            copies::send(self.replicator.clone(), self.scheduler.clone(), (key, version), copies, pace)
         };
-        let (first, further) = (send(first).shared(), send(further));
+        let (first, further) = (send(first, urgency).shared(), send(further, urgency.min(Urgency::Medium)));
 
-        let is_in_use = |it: &u64| *it != key && role_of(*it) == Role::Replacement && self.in_use.lock().contains(it);
-        let replaces_any = role == Role::Replacement && !self.on_disk.lock().keys().all(is_in_use);
         let saved = Held::saved(version, description, records.into_iter().collect());
         self.on_disk.lock().insert(key, Some(saved.clone()));
         let replaced: &[Role] = if role == Role::Replacement {
@@ -247,7 +259,6 @@ impl Checkpoints for DiskCheckpoints<'_> {
             self.in_use.lock().insert(key);
             if self.member.is_under_churn { &[] } else { &[Role::Supplement] }
         };
-        let urgency = if replaces_any { Urgency::High } else { Urgency::Low };
         self.replace_others((key, version), replaced, urgency, first.clone())?;
         if has_further {
             let then_further = async { first.await.map(|()| further)?.await };
