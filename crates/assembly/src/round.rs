@@ -21,7 +21,7 @@ use crate::carry::Carried;
 use crate::checkpoint::{Checkpoint, Role, Slot, digest};
 use crate::context::Context;
 use crate::contigs::{Assembly, Surveyed};
-use crate::count::{Counted, Input, Table, Tables, revise_shares_after};
+use crate::count::{Counted, Input, Revision, Table, Tables};
 use crate::measure::earlier_graph;
 use crate::progress::Phase;
 
@@ -154,8 +154,9 @@ fn finish<const W: usize>(
             Use::Pairs(_) => Some(0),
         };
         let mut graph = thresh_graph::clean::<W>(team, unitigs, rules, min_len)?;
-        let merge = || matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose();
-        let survey = revise_shares_after(context, merge)?;
+        let revision = Revision::begin(context);
+        let survey = matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose()?;
+        revision.finish(context)?;
         (graph.finish(carried.kept(team)?)?, survey)
     };
 

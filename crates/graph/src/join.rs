@@ -63,7 +63,6 @@ fn begin<'a, const W: usize>(
     let (open, whole): (Vec<_>, Vec<_>) = groups.iter().map(|&[open, whole]| (open, whole)).unzip();
     let own = [&open, &whole].map(|sources| sources.iter().map(|source| source.words() as u64).sum::<u64>());
     let [open_words, whole_words] = team.all_reduce(own, |a, b| [a[0] + b[0], a[1] + b[1]])?;
-    team.deal_anew()?;
     let layout = BucketLayout::for_words(team, open_words).with_volume(team, open_words + whole_words);
     // Where coverage is good, there are far fewer walks than fragments.
     let walk_buckets = layout.buckets_per_node.min(layout.buckets_per_node / 4 + 8);

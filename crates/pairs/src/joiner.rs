@@ -103,7 +103,6 @@ impl<'a> Joiner<'a> {
             None => {
                 let loops = input.graph.loops(team)?;
                 if !input.store.follows_another_team() {
-                    team.deal_anew()?;
                     with_width!(input.rules.k, W => index.get::<W>(team).map(drop))?;
                 }
                 on_indexed()?;

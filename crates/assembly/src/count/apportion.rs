@@ -16,8 +16,6 @@ const FAST: RangeInclusive<f64> = 1.5..=4.0;
 const MOST_UNUSED: f64 = 1.0 / 9.0;
 /// Fast threads get more only if that adds this fraction to the team's speed. A host is mostly fast because its neighbours are idle just then.
 const LEAST_GAIN: f64 = 0.1;
-/// At most this fraction of the team's speed is left unused for the slow spells of some hosts.
-const MOST_UNUSED_IN_SPELLS: f64 = 1.0 / 6.0;
 
 /// The speed of each node's threads beside that of the median one, if most `speeds` of whole nodes are known. A node is slow if it takes
 /// over `tolerance` times as long. Those that are neither slow nor [`FAST`] count as usual.
@@ -44,37 +42,21 @@ fn speed(capacities: &[Capacity], paces: &[f64]) -> f64 {
 /// better of the two paces is granted only as far as it costs the others little.
 pub(super) fn cautious(capacities: &[Capacity], latest: &[f64], earlier: &[f64]) -> Vec<f64> {
     let most = Vec::from_iter(latest.iter().zip(earlier).map(|(latest, earlier)| latest.max(earlier.min(1.0))));
-    lowered(capacities, &most, &Vec::from_iter(latest.iter().map(|it| it.min(it * it))), MOST_UNUSED)
-}
-
-/// The paces to deal by for the next moments, given the `lasting` ones and each node's presence.
-pub(super) fn in_spells(capacities: &[Capacity], lasting: &[f64], presences: &[Presence]) -> Vec<f64> {
-    let usual = usual(presences);
-    let pace = |(&lasting, presence): (&f64, &Presence)| lasting.min(lasting.max(1.0) * presence.pace_beside(usual));
-    let least = lasting.iter().zip(presences).map(pace);
-    lowered(capacities, lasting, &Vec::from_iter(least), MOST_UNUSED_IN_SPELLS)
+    let least = Vec::from_iter(latest.iter().map(|it| it.min(it * it)));
+    let [high, low] = [&most, &least].map(|paces| speed(capacities, paces));
+    let granted = (MOST_UNUSED * high / (high - low).abs()).min(1.0);
+    most.iter().zip(least).map(|(most, least)| most - granted * (most - least)).collect()
 }
 
 /// Lowers the paces of the nodes that are usually present for less time than most, by more than the `tolerance`.
 pub(super) fn within_presence(paces: Vec<f64>, presences: &[Presence], tolerance: f64) -> Vec<f64> {
-    let usual = f64::from(usual(presences).0);
+    let usual = f64::from(Presence::median(presences).expect("a team has members").0);
     let parts = presences.iter().map(|it| f64::from(it.0.max(1)) / usual);
     paces
         .into_iter()
         .zip(parts)
         .map(|(pace, part)| if part * tolerance < 1.0 { pace.min(part) } else { pace })
         .collect()
-}
-
-fn usual(presences: &[Presence]) -> Presence {
-    Presence::median(presences).expect("a team has members")
-}
-
-/// Lowers all paces from the `most` towards the `least`, until that costs the team some `fraction` of its speed.
-fn lowered(capacities: &[Capacity], most: &[f64], least: &[f64], fraction: f64) -> Vec<f64> {
-    let [high, low] = [most, least].map(|paces| speed(capacities, paces));
-    let granted = (fraction * high / (high - low).abs()).min(1.0);
-    most.iter().zip(least).map(|(most, least)| most - granted * (most - least)).collect()
 }
 
 /// The paces for which the nodes have some `slots`, if they would have the `usual` ones at equal paces.
@@ -147,17 +129,14 @@ mod tests {
     }
 
     #[test]
-    fn a_few_fast_nodes_get_no_more_and_one_in_a_spell_gets_the_square_of_its_presence() {
+    fn a_few_fast_nodes_get_no_more_and_none_gets_more_than_its_usual_presence() {
         let (all, mut speeds) = (nodes([(1, 1); 12]), [Some(1.0); 12]);
         speeds[0] = Some(2.0);
         assert_eq!(paces(&all, &speeds, 1.33), Some(vec![1.0; 12]));
         let (mut lasting, mut presences) = ([1.0; 12], [Presence(80); 12]);
         lasting[1..3].copy_from_slice(&[0.125, 2.0]);
         presences[..4].copy_from_slice(&[40, 40, 100, 64].map(Presence));
-        assert_eq!(in_spells(&all, &lasting, &presences)[..4], [0.25, 0.125, 2.0, 1.0]);
         assert_eq!(within_presence(lasting.into(), &presences, 1.33)[..4], [0.5, 0.125, 2.0, 1.0]);
-        presences[..5].fill(Presence(0));
-        assert!((speed(&all, &in_spells(&all, &[1.0; 12], &presences)) - 10.0).abs() < 1e-9);
     }
 
     #[test]

@@ -33,6 +33,6 @@ pub use self::early::{EarlyStart, HeadStart, ReadSoFar};
 pub(crate) use self::input::Input;
 pub use self::list::KmerList;
 pub use self::pace::share_by_capacity;
-pub(crate) use self::pace::{counting_speed, revise_shares, revise_shares_after, share_hashes};
+pub(crate) use self::pace::{Revision, counting_speed, revise_shares, share_hashes};
 pub(crate) use self::table::{Counted, Table};
 pub use self::tables::{CountedReads, ServedShards, Tables};

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_exchange::{Capacity, Result, Shares};
+use thresh_exchange::{Capacity, Later, Presence, Result, Shares};
 use thresh_rules::library::ReadLengths;
 use thresh_table::{Cutter, Origin, Plan, Routes};
 use tokio::time::Instant;
@@ -41,24 +41,20 @@ const SHARDS_PER_FEW: usize = 16;
 
 /// Gives each node its share of all that is spread by a hash, by its threads and its memory. The whole team must call this before it
 /// spreads anything, but it takes no step.
-pub fn share_by_capacity(context: &Context) {
-    if context.node.spans_hosts {
-        set_shares(context, &vec![1.0; context.team.size()]);
+pub fn share_by_capacity(context @ Context { team, node, reads, tuning, .. }: &Context) {
+    if node.spans_hosts {
+        set_shares(context, &vec![1.0; team.size()]);
+        if reads.batches >= tuning.balance_from_batches * team.size() {
+            team.heed_spells();
+        }
     }
 }
 
-/// Sets the lasting shares. In a large job, they are [dealt anew](thresh_exchange::Team::deal_anew) from those.
-fn set_shares(Context { team, node, reads, tuning, .. }: &Context, paces: &[f64]) {
+fn set_shares(Context { team, node, .. }: &Context, paces: &[f64]) {
     let (capacities, peak_bytes) = (team.capacities(), node.workload.bases as f64 * node.workload.peak_bytes_per_base);
     let slots_at = |paces: &[f64]| apportion::slots(&capacities, paces, peak_bytes);
-    let earlier = apportion::paces_of_slots(team.lasting_shares().all(), &slots_at(&vec![1.0; team.size()]));
-    let lasting = apportion::cautious(&capacities, paces, &earlier);
-    team.set_shares(&slots_at(&lasting));
-    if reads.batches >= tuning.balance_from_batches * team.size() {
-        team.set_dealer(move |presences| {
-            apportion::slots(&capacities, &apportion::in_spells(&capacities, &lasting, presences), peak_bytes)
-        });
-    }
+    let earlier = apportion::paces_of_slots(team.shares().all(), &slots_at(&vec![1.0; team.size()]));
+    team.set_shares(&slots_at(&apportion::cautious(&capacities, paces, &earlier)));
 }
 
 /// Sets the shares by a trial, if shards are to be placed on several hosts in a job that is large and has the memory that it would like.
@@ -139,22 +135,27 @@ pub(crate) fn share_hashes(context: &Context, speeds: &[Option<f64>]) {
 /// Gives fewer hashes to the nodes that have been busy for longer than most, and more again to those that have recovered. The whole
 /// team must call this, while no data has to be found by its hash.
 pub(crate) fn revise_shares(context: &Context) -> Result<()> {
-    revise_shares_after(context, || Ok(()))
+    Revision::begin(context).finish(context)
 }
 
-/// Does that after some `work`, on whose first reduction the times ride.
-pub(crate) fn revise_shares_after<T>(context: &Context, work: impl FnOnce() -> Result<T>) -> Result<T> {
-    let Context { team, node, .. } = context;
-    let busy = node.spans_hosts.then(|| team.gather_later((team.take_busy_time(), team.usual_presence())));
-    let done = work()?;
-    if let Some(busy) = busy {
-        let (busy, presences): (Vec<_>, Vec<_>) = busy.get(team)?.into_iter().unzip();
-        if let Some(paces) = revised(&team.capacities(), &team.lasting_shares(), &busy) {
+/// The two halves of [`revise_shares`]. If a step lies between them, the times ride on that.
+pub(crate) struct Revision(Option<Later<Vec<(Duration, Presence)>>>);
+
+impl Revision {
+    pub fn begin(Context { team, node, .. }: &Context) -> Self {
+        Self(node.spans_hosts.then(|| team.gather_later((team.take_busy_time(), team.usual_presence()))))
+    }
+
+    #[track_caller]
+    pub fn finish(self, context @ Context { team, .. }: &Context) -> Result<()> {
+        let Some(all) = self.0 else { return Ok(()) };
+        let (busy, presences): (Vec<_>, Vec<_>) = all.get(team)?.into_iter().unzip();
+        if let Some(paces) = revised(&team.capacities(), &team.shares(), &busy) {
             // A node that has been spared in its spells has not been busy for long.
             set_shares(context, &apportion::within_presence(paces, &presences, TOLERANCE_IN_TRIAL));
         }
+        Ok(())
     }
-    team.deal_anew().map(|()| done)
 }
 
 fn revised(capacities: &[Capacity], shares: &Shares, busy: &[Duration]) -> Option<Vec<f64>> {

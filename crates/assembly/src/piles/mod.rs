@@ -83,7 +83,6 @@ fn gather_from(context: &Context, kept: &mut KeptMarks, piling: Piling, k: usize
         send_to_piles(context, piling, answers.into_inner(), kept, of_piles)?
     } else {
         let missing = kept.agree(context, nodes * buckets_of_marks(expected_marks(reads), nodes as u64))?;
-        team.deal_anew()?;
         let scanned = send_lists(context, kept, &missing)?;
         let answers = answer(context, piling, kept, (missing.len() < kept.buckets).then_some(&scanned), of_batches)?;
         let answers = by_batch(team, answers)?;

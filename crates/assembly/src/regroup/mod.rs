@@ -114,7 +114,7 @@ impl Regrouping<'_> {
     }
 
     fn fill(self, context: &Context, batches: usize) -> Result<()> {
-        let (team, shares) = (context.team, Vec::from_iter(context.team.lasting_shares().all().map(u64::from)));
+        let (team, shares) = (context.team, Vec::from_iter(context.team.shares().all().map(u64::from)));
         let anew = || (Arc::new(Hop::new(team, batches, &self.missing, &shares)), FixedBitSet::new());
         let (hop, had) = self.begun.unwrap_or_else(anew);
         team.exchange_into(hop.clone(), |post| {

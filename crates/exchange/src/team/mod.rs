@@ -5,10 +5,10 @@ mod behind;
 mod beside;
 mod collectives;
 mod conversation;
-mod dealing;
 mod fan_out;
 mod riders;
 mod sharing;
+mod spells;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -28,7 +28,6 @@ use self::behind::{Behind, Mood};
 pub use self::behind::{Leisure, Urgency};
 pub use self::collectives::{Post, Volume};
 pub use self::conversation::Crew;
-use self::dealing::Dealing;
 pub use self::riders::Later;
 use self::riders::Rider;
 use self::sharing::Sharing;
@@ -43,7 +42,7 @@ use crate::steps::Steps;
 use crate::switch::{Interrupter, Switch};
 use crate::watchman::Watchman;
 use crate::writer::Writer;
-use crate::{Capacity, Gauges, Inflow, Interrupted, Request, Result, Scheduler, Setup, Shares, Step, Wire};
+use crate::{Capacity, Gauges, Inflow, Interrupted, Presence, Request, Result, Scheduler, Setup, Shares, Step, Wire};
 
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
@@ -51,8 +50,7 @@ pub struct Team {
     /// For each port, the channel on which the peer's values for reductions arrive.
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
-    /// The present shares, and the lasting ones.
-    shares: Mutex<[Arc<Shares>; 2]>,
+    shares: Mutex<Arc<Shares>>,
     capacities: OnceLock<Arc<[Capacity]>>,
     most_gathered_bytes: AtomicUsize,
     riders: Mutex<Vec<Rider>>,
@@ -64,7 +62,8 @@ pub struct Team {
     mood: watch::Sender<Mood>,
     sharing: Sharing,
     presence: Arc<PresenceMeter>,
-    dealing: Dealing,
+    /// Those of all ranks at the latest reduction, if the team [heeds spells](Team::heed_spells).
+    presences: Mutex<Option<Vec<Presence>>>,
     /// There is none unless the links can be renewed.
     allowance: Option<Arc<Allowance>>,
     watchman: mpsc::UnboundedSender<Event>,
@@ -117,7 +116,7 @@ impl Team {
             switch,
             values,
             threads: setup.threads,
-            shares: Mutex::new([(); 2].map(|()| Arc::new(Shares::new(&vec![1; setup.grid.size()])))),
+            shares: Mutex::new(Arc::new(Shares::new(&vec![1; setup.grid.size()]))),
             capacities: OnceLock::new(),
             most_gathered_bytes: setup.grid.most_gathered_bytes().into(),
             riders: Mutex::default(),
@@ -129,7 +128,7 @@ impl Team {
             mood: watch::Sender::default(),
             sharing: Sharing::default(),
             presence: Arc::default(),
-            dealing: Dealing::default(),
+            presences: Mutex::default(),
             allowance,
             watchman,
             _tasks: tasks,
@@ -183,18 +182,13 @@ impl Team {
 
     /// Which node owns each hash. The shares are equal until they are [set](Team::set_shares).
     pub fn shares(&self) -> Arc<Shares> {
-        self.shares.lock()[0].clone()
-    }
-
-    /// The shares as they were last set, whether or not they have been [dealt anew](Team::deal_anew) since.
-    pub fn lasting_shares(&self) -> Arc<Shares> {
-        self.shares.lock()[1].clone()
+        self.shares.lock().clone()
     }
 
     /// Changes the shares. All nodes must do so between the same two steps, while no data has to be found by its hash.
     pub fn set_shares(&self, shares: &[u8]) {
         assert_eq!(shares.len(), self.size(), "every node has a share");
-        self.shares.lock().fill(Arc::new(Shares::new(shares)));
+        *self.shares.lock() = Arc::new(Shares::new(shares));
     }
 
     /// For work of many rounds of which so many bytes are left on all nodes: the rank of a node that should finish it alone, if

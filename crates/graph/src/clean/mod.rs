@@ -118,7 +118,6 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         let most_ends = 2 * words / (1 + W as u64);
         let layout = BucketLayout::for_words(team, most_ends * (end::RECORD_WORDS + W) as u64);
         let store_layout = BucketLayout::for_words(team, words);
-        team.deal_anew()?;
         let indices = (0..store_layout.buckets_per_node).collect();
         let (stores, ends) = shuffle::all_to_all(team, layout, indices, |index, outbox| {
             let own = sources.iter().copied().skip(index).step_by(store_layout.buckets_per_node);
@@ -169,7 +168,6 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     pub fn finish(self, earlier: Vec<KeptList>) -> Result<(UnitigGraph, (KmerChecksum, Changes))> {
         let (team, k, mut changes) = (self.junctions.team, self.k, self.changes);
         let Glued { unitigs, team_words, .. } = self.glue()?;
-        team.deal_for_long();
         let (layout, sources) = (BucketLayout::for_words(team, team_words), unitigs.sources().collect());
         let (taken_out, inbox) = shuffle::all_to_all(team, layout, sources, |source, outbox| {
             let (mut kept, mut deleted) = (Vec::new(), Vec::new());

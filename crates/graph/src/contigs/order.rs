@@ -134,7 +134,6 @@ pub(super) fn sort<const KINDS: usize>(
     least_words: u64,
 ) -> Result<([Sorted; KINDS], KmerChecksum)> {
     let (histograms, mut checksums) = (Histogram::of_team(team, &kinds)?, Vec::new());
-    team.deal_anew()?;
     let layout_for = |words: u64| BucketLayout::for_words(team, words.max(least_words)).with_volume(team, words);
     let layouts: [_; KINDS] = std::array::from_fn(|kind| layout_for(histograms[kind].words()));
     let pages: [SentPages; KINDS] = std::array::from_fn(|_| SentPages::default());

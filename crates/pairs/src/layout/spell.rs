@@ -103,7 +103,6 @@ impl Joins<'_> {
         let merged = self.close_loops(team, &labels)?;
         let Setting { graph, rules, totals, .. } = self.evidence.setting;
         let flanks = rules.keeps_alleles.then(|| Flanks::send(team, graph)).transpose()?;
-        team.deal_anew()?;
         // Each task frees its own cells.
         let tasks = self.evidence.buckets.into_iter().zip(self.anchors).zip(self.joins).zip(labels).enumerate();
         let layout = graph.ids().layout(team, 16 * graph.ids().total());
