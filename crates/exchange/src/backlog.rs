@@ -103,6 +103,8 @@ pub struct Backlog {
     /// The number of the pass among those of the team.
     pub pass: u64,
     threads: usize,
+    /// The nodes that may be sent inputs at one time.
+    partners: usize,
     pub(crate) presence: Arc<PresenceMeter>,
     began: Instant,
     state: watch::Sender<State>,
@@ -148,24 +150,30 @@ impl Backlog {
         Self {
             pass,
             threads,
+            partners: 0,
             presence: Arc::default(),
             began: Instant::now(),
             state: watch::Sender::new(State { tasks: numbers.into_iter().zip(bytes).collect(), taken: 0, pack }),
         }
     }
 
-    /// The same for a node whose presence is measured.
-    pub(crate) fn of(self, presence: &Arc<PresenceMeter>) -> Self {
-        Self { presence: presence.clone(), ..self }
+    /// The same for a node whose presence is measured, and which has so many partners.
+    pub(crate) fn of(self, presence: &Arc<PresenceMeter>, partners: usize) -> Self {
+        Self { presence: presence.clone(), partners, ..self }
     }
 
-    /// Takes out the tasks that a partner is to do. A request of another pass gets none.
+    /// Takes out the tasks that a partner is to do. A request of another pass gets none. Their inputs must be able to arrive, beside
+    /// as many for every other partner, before this node would have finished by itself.
     pub fn answer(&self, plea: &Plea) -> Grant {
         let mut grant = Grant::default();
         self.state.send_if_modified(|State { tasks, taken, pack }| {
             let most =
                 if plea.pass == self.pass { self.surplus((*taken, tasks.len()), pack.is_some(), plea) } else { 0 };
-            let (mut room, mut at) = (plea.bytes, tasks.len());
+            // The threads are still at their latest tasks.
+            let done = taken.saturating_sub(self.threads);
+            grant.worth = (done > 0).then(|| self.worth(done));
+            let in_time = grant.worth.map_or(usize::MAX, |it| self.bytes_sent_during(it, tasks.len()));
+            let (mut room, mut at) = (plea.bytes.min(in_time), tasks.len());
             while grant.numbers.len() < most && at > 0 {
                 at -= 1;
                 let (number, bytes) = tasks[at];
@@ -175,9 +183,6 @@ impl Backlog {
                 }
             }
             grant.pack = pack.clone();
-            // The threads are still at their latest tasks.
-            let done = taken.saturating_sub(self.threads);
-            grant.worth = (done > 0).then(|| self.worth(done));
             !grant.numbers.is_empty()
         });
         grant
@@ -187,6 +192,12 @@ impl Backlog {
         let [of_late, usual] = self.presence.read_both().map(|it| f64::from(it.0.max(1)) / 100.0);
         let computing = self.began.elapsed().mul_f64(usual * self.threads as f64 / done as f64);
         Worth { elapsed: computing.div_f64(of_late), computing }
+    }
+
+    /// The bytes that each partner can be sent while this node does so many tasks. A slow spell slows both alike.
+    fn bytes_sent_during(&self, worth: Worth, tasks: usize) -> usize {
+        let mebibytes = worth.computing.div_duration_f64(MOST_TIME_TO_SEND_MIB) * tasks as f64 / self.threads as f64;
+        if self.partners == 0 { usize::MAX } else { (mebibytes * f64::from(1 << 20)) as usize / self.partners }
     }
 
     /// How many of the tasks that are `left` should go to a partner. That is two thirds of what would leave all threads of the two with as
@@ -256,6 +267,16 @@ mod tests {
         assert!(!Task::is_sooner_done(&three, 99 * milli));
         three[0].input = Some(vec![0; 2 << 20].into());
         assert_eq!([5, 7].map(|waited| Task::is_sooner_done(&three, waited * milli)), [false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_input_moves_only_while_its_owner_has_enough_else_to_do() {
+        let inputs = Inputs::new(vec![1 << 20; 12], |_| Ok(Vec::new()));
+        let backlog = Backlog::new(0, 1, Vec::from_iter(0..12), Some(inputs)).of(&Arc::default(), 4);
+        (0..2).for_each(|_| drop(backlog.take()));
+        tokio::time::advance(MOST_TIME_TO_SEND_MIB).await;
+        let grant = || backlog.answer(&Plea { bytes: usize::MAX, ..plea(0, 1) }).numbers.len();
+        assert_eq!([(); 7].map(|()| grant()), [2, 2, 1, 1, 1, 0, 0]);
     }
 
     #[test]

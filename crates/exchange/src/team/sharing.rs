@@ -105,7 +105,7 @@ impl Team {
         let inputs = inputs.map(|it| if room.is_some() { it.interrupting(self.interrupter()) } else { it.too_large() });
         partners.retain(|_| room.is_some());
         let threads = if partners.is_empty() { own.len() } else { usize::MAX }.min(self.threads);
-        let backlog = Arc::new(Backlog::new(pass, self.threads, own, inputs).of(&self.presence));
+        let backlog = Arc::new(Backlog::new(pass, self.threads, own, inputs).of(&self.presence, partners.len()));
         let granted = watch::Sender::new(Granted { partners: partners.len(), ..Granted::default() });
 
         let mut askers = JoinSet::new();
