@@ -7,7 +7,7 @@ use thresh_rules::pairs::PairRules;
 
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished};
-use crate::count::revise_shares;
+use crate::count::Revision;
 use crate::long_reads;
 use crate::scaffolds::{self, Scaffolded};
 use crate::spelt::{Draft, Spelt};
@@ -55,8 +55,10 @@ pub(crate) fn finish(context: &Context, mut assembly: Assembly, scaffolded: Scaf
 
 fn sort(context: &Context, assembly: &Assembly, draft: Draft<Spelt>) -> Result<Draft<Sequences>> {
     let Draft { sequences: Spelt { contigs, alternates, are_unitigs }, figures, long_reads } = draft;
-    let sequences =
-        Sequences::sort(context.team, &assembly.graph, [contigs, alternates], !are_unitigs, || revise_shares(context))?;
+    let revision = Revision::begin(context);
+    let sequences = Sequences::sort(context.team, &assembly.graph, [contigs, alternates], !are_unitigs, || {
+        revision.finish(context)
+    })?;
     // They may be saved next, and damaged ones would then fail every later run too.
     assembly.verify(context, &sequences)?;
     Ok(Draft { sequences, figures, long_reads })

@@ -6,8 +6,9 @@
 //! - In an [exchange](Team::exchange), every node sends messages to any others. It ends like a barrier, and can add up
 //!   a few [numbers](Sums) on the way.
 //! - In an [all-reduce](Team::all_reduce), one value from each node is merged along a tree, and all get the result.
-//!   Values that are not needed yet [ride](Team::reduce_later) on the next one.
-//! - In a [gathering](Team::gather_and_scatter), one node gets all values along that tree, and answers each node.
+//!   Values that are not needed yet [ride](Team::reduce_later) on the next one, or on an exchange.
+//! - In a [gathering](Team::gather_and_scatter), one node gets all values along that tree, and answers each node. It may
+//!   [consult](Team::gather_and_consult) some of them first, in any number of rounds.
 //! - A [light exchange](Team::exchange_light) sends a few small messages through a few nodes, which takes fewer
 //!   frames.
 //! - In a [conversation](Team::converse), each message is handled as it comes, and may cause others. A [`Crew`] may hold one for the team.

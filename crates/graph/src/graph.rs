@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use thresh_dna::with_width;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Later, Result, Team};
 use thresh_pool::{Loaded, Spill};
 use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::{Carrying, Coverage};
@@ -206,7 +206,8 @@ impl UnitigGraph {
                 }
             }
             Ok(())
-        })
+        })?
+        .get(team)
     }
 
     /// Computes the checksum of the k-mers in this node's unitigs, with the kept ones, from their sequences. No other node is
@@ -235,8 +236,8 @@ pub(crate) fn survey(
     copy_tenths: Option<u64>,
     buckets: usize,
     add: impl Fn(&mut DepthSurvey, usize) -> Result<()> + Sync,
-) -> Result<DepthSurvey> {
+) -> Result<Later<DepthSurvey>> {
     let empty = || DepthSurvey::new(copy_tenths);
     let parts = team.for_each(buckets, empty, add)?;
-    team.all_reduce(parts.into_iter().fold(empty(), DepthSurvey::merge), DepthSurvey::merge)
+    Ok(team.reduce_later(parts.into_iter().fold(empty(), DepthSurvey::merge), DepthSurvey::merge))
 }

@@ -120,6 +120,12 @@ impl Team {
     fn finish_exchange(&self, post: Post, sink: &dyn Sink) -> Result<Sums> {
         post.end()?;
         let Some(router) = post.light else {
+            let mut riders = self.take_riders();
+            if !riders.is_empty() {
+                let merged =
+                    self.reduce_along_tree(post.step, riders.own_values(), |a, b| riders.merge(a, b), |it| it)?;
+                riders.deliver(merged);
+            }
             self.wait_at_barrier(post.finished())?;
             return Ok(self.switch.team_sums());
         };
@@ -206,20 +212,21 @@ impl Team {
         let mut riders = self.take_riders();
         let own = (value, riders.own_values(), self.presence_to_tell());
         let merge = |a: (T, _, _), b: (T, _, _)| (merge(a.0, b.0), riders.merge(a.1, b.1), [a.2, b.2].concat());
-        let (result, merged, presences) = self.reduce_along_tree(own, merge, |it| (finish(it.0), it.1, it.2))?;
+        let finish = |all: (T, _, _)| (finish(all.0), all.1, all.2);
+        let (result, merged, presences) = self.reduce_along_tree(self.begin_step()?, own, merge, finish)?;
+        self.end_step("reduce");
         self.hear_presences(presences);
         riders.deliver(merged);
         Ok(result)
     }
 
-    #[track_caller]
     fn reduce_along_tree<T: Serialize + DeserializeOwned, R: Serialize + DeserializeOwned>(
         &self,
+        step: u32,
         value: T,
         merge: impl Fn(T, T) -> T,
         finish: impl FnOnce(T) -> R,
     ) -> Result<R> {
-        let step = self.begin_step()?;
         let (grid, rank) = (self.grid_in_step(step), self.rank());
         let value_of = |child| decode(child, &self.receive_value(child)?);
         let mut before = None;
@@ -243,7 +250,6 @@ impl Team {
             }
         };
         self.send_to_children(grid, step, encoded);
-        self.end_step("reduce");
         Ok(result)
     }
 

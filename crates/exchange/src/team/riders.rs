@@ -1,4 +1,4 @@
-//! Reductions that take no step of their own, since they ride on the next one that the program needs anyway.
+//! Reductions that take no step of their own, since they ride on the next reduction or full exchange that the program needs anyway.
 
 use std::marker::PhantomData;
 use std::sync::{Arc, OnceLock};
@@ -11,7 +11,7 @@ use crate::Result;
 type Encoded = Vec<u8>;
 type Merge = dyn Fn(&[u8], &[u8]) -> Encoded + Send;
 
-/// A value that is waiting for the next reduction.
+/// A value that is waiting for the next such step.
 pub(super) struct Rider {
     own: Encoded,
     merge: Box<Merge>,
@@ -26,7 +26,8 @@ pub(super) struct Riders(Vec<Rider>);
 pub struct Later<T>(Arc<OnceLock<Encoded>>, PhantomData<T>);
 
 impl Team {
-    /// Like [`Team::all_reduce`], but the value travels with the next reduction. The whole team must call this, between the same two steps.
+    /// Like [`Team::all_reduce`], but the value travels with the next reduction or full exchange to end. The whole team must call this at
+    /// the same place.
     pub fn reduce_later<T: Serialize + DeserializeOwned + 'static>(&self, value: T, merge: fn(T, T) -> T) -> Later<T> {
         let (merge, result) =
             (Box::new(move |a: &[u8], b: &[u8]| encode(&merge(decode(a), decode(b)))), Arc::default());
@@ -45,7 +46,7 @@ impl Team {
 }
 
 impl<T: DeserializeOwned> Later<T> {
-    /// Gives the merged value. That takes a step only if no reduction has been taken since, so the whole team must call it.
+    /// Gives the merged value. That takes a step only if none has carried it, so the whole team must call it.
     #[track_caller]
     pub fn get(self, team: &Team) -> Result<T> {
         if self.0.get().is_none() {
@@ -56,6 +57,10 @@ impl<T: DeserializeOwned> Later<T> {
 }
 
 impl Riders {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn own_values(&mut self) -> Vec<Encoded> {
         self.0.iter_mut().map(|rider| std::mem::take(&mut rider.own)).collect()
     }
@@ -81,6 +86,7 @@ fn decode<T: DeserializeOwned>(encoded: &[u8]) -> T {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Grid, Routing};
 
     #[test]
     fn riders_share_the_next_reduction_and_take_a_step_only_if_there_is_none() {
@@ -93,6 +99,23 @@ mod tests {
                 assert_eq!(team.steps.begun(), 2);
                 let [least, most] = [usize::min, usize::max].map(|merge| team.reduce_later(team.rank(), merge));
                 assert_eq!((most.get(team), least.get(team), team.steps.begun()), (Ok(nodes - 1), Ok(0), 3));
+            });
+        }
+    }
+
+    #[test]
+    fn riders_share_a_full_exchange_even_if_they_come_during_it() {
+        for (nodes, routing) in [(1, Routing::Auto), (5, Routing::Auto), (11, Routing::TwoHop), (50, Routing::Direct)] {
+            Team::run_on_grid(Grid::new(nodes, routing), 1, 1 << 16, u64::MAX, |team| {
+                for step in 1..4 {
+                    let (ranks, mut sum) = (team.gather_later(team.rank()), None);
+                    let messages = team.exchange(|post| {
+                        sum = Some(team.reduce_later(2, |a, b| a + b));
+                        (0..nodes).try_for_each(|to| post.send(to, 0, &vec![1; 100 * to]))
+                    });
+                    assert_eq!((sum.unwrap().get(team), ranks.get(team)), (Ok(2 * nodes), Ok((0..nodes).collect())));
+                    assert_eq!((messages.unwrap().len(), team.steps.begun()), (nodes, step));
+                }
             });
         }
     }

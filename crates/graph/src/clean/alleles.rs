@@ -29,20 +29,20 @@ struct Description<const W: usize> {
     /// That k-mer.
     least_kmer: Kmer<W>,
     flank: EndId,
-    /// The corrected coverage of the flank.
-    coverage: Coverage,
+    /// The [figures] of the flank.
+    figures: (Coverage, u64),
 }
 
 impl<const W: usize> Record<'_> for Description<W> {
     fn write(&self, out: &mut Vec<Word>) {
         let ids = [self.far_ends[0], self.far_ends[1], self.flank].map(|id| id.with(0));
-        (ids, self.least_kmer, self.coverage).write(out);
+        (ids, self.least_kmer, self.figures).write(out);
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let (ids, least_kmer, coverage): ([u64; 3], _, _) = Record::take(words);
+        let (ids, least_kmer, figures): ([u64; 3], _, _) = Record::take(words);
         let [one, other, flank] = ids.map(|word| EndId::split(word).0);
-        Self { far_ends: [one, other], least_kmer, flank, coverage }
+        Self { far_ends: [one, other], least_kmer, flank, figures }
     }
 }
 
@@ -82,28 +82,29 @@ impl<const W: usize> Fork<W> {
     }
 }
 
-fn corrected(table: &JunctionTable, at: usize, rules: &PairRules) -> Coverage {
+/// The coverage of an end's unitig, and its G and C.
+fn figures(table: &JunctionTable, at: usize) -> (Coverage, u64) {
     let path = table.edge(at).path;
-    rules.corrected(path.coverage(), path.gc_bases + u64::from(table.ends[at].junction_gc))
+    (path.coverage(), path.gc_bases + u64::from(table.ends[at].junction_gc))
 }
 
 /// Describes the forks of a table that may be the first of a bubble.
 pub(super) fn describe<const W: usize>(
     table: &JunctionTable,
     branches: &[Word],
-    rules: &PairRules,
+    k: usize,
     outbox: &mut Outbox,
 ) -> Result<()> {
     for fork in Fork::<W>::all(table, branches) {
         let (near, mut far) = (fork.arms.map(|at| table.ends[at].id), fork.arms.map(|at| table.edge(at).far));
         if near[0].min(near[1]) < far[0].id.min(far[1].id) {
-            let keys = fork.arms.map(|arm| fork.key(table, arm, rules.k));
+            let keys = fork.arms.map(|arm| fork.key(table, arm, k));
             far.rotate_left(usize::from(keys[1] < keys[0]));
             let description = Description {
                 far_ends: far.map(|end| end.id),
                 least_kmer: keys[0].min(keys[1]).1,
                 flank: table.ends[fork.flank].id,
-                coverage: corrected(table, fork.flank, rules),
+                figures: figures(table, fork.flank),
             };
             outbox.send(far[0].table, &description)?;
         }
@@ -128,8 +129,9 @@ pub(super) fn decide<const W: usize>(
         // The arms are put in the order that their ids would have.
         let keys = arms.map(|arm| fork.key(table, arm, rules.k));
         arms.rotate_left(usize::from(keys[1] < keys[0].min(sort_key(first.least_kmer))));
-        let coverages = arms.map(|arm| corrected(table, arm, rules));
-        let flanks = [first.coverage, corrected(table, fork.flank, rules)];
+        let corrected = |(coverage, gc_bases)| rules.corrected(coverage, gc_bases);
+        let coverages = arms.map(|arm| corrected(figures(table, arm)));
+        let flanks = [first.figures, figures(table, fork.flank)].map(corrected);
         let Some(merged) = rules.merged_arm(Bubble { arms: coverages, flanks }) else { continue };
 
         let (kept, id) = (table.edge(arms[1 - merged]), |at: usize| table.ends[at].id);

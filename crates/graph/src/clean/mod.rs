@@ -25,7 +25,7 @@ use thresh_exchange::{Result, Team};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::Rules;
 use thresh_rules::pairs::{DepthSurvey, PairRules};
-use thresh_shuffle::{self as shuffle, BucketLayout, Record, RecordBuckets, RecordList};
+use thresh_shuffle::{self as shuffle, BucketLayout, Inbox, Record, RecordBuckets, RecordList};
 
 use self::junction_table::JunctionTable;
 use self::message::Verdict;
@@ -88,6 +88,8 @@ pub struct EditableGraph<'a, const W: usize> {
     /// About the words in the stores of all nodes.
     words: u64,
     junctions: Junctions<'a>,
+    /// The descriptions of the forks, once the graph has been surveyed.
+    forks: Option<Inbox>,
 }
 
 /// One node's share of the junctions.
@@ -132,25 +134,31 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         let verdicts = RecordBuckets::new(tables.len(), team.pool());
         let junctions = Junctions { team, tables, layout, suspects: 0, verdicts };
         let changes = Changes { rescued: unitigs.rescued, ..Changes::default() };
-        Ok(Self { k, changes, stores, store_layout, words, junctions })
+        Ok(Self { k, changes, stores, store_layout, words, junctions, forks: None })
     }
 
-    /// Surveys the depths of the unitigs on all nodes, given the depth of one copy if that is known.
-    pub fn survey(&self, copy_tenths: Option<u64>) -> Result<DepthSurvey> {
-        let Junctions { team, tables, .. } = &self.junctions;
-        survey(team, copy_tenths, tables.len(), |survey, index| {
-            Ok(tables[index].cell.read().map(|table| table.survey(self.k, survey))?)
-        })
-    }
-
-    /// Merges the alleles of the simple bubbles. No other change may follow.
-    pub fn merge_alleles(&mut self, rules: &PairRules) -> Result<()> {
-        let Junctions { team, ref tables, layout, ref verdicts, .. } = self.junctions;
+    /// Surveys the depths of the unitigs on all nodes, given the depth of one copy if that is known. In the same step the forks meet, in
+    /// case their alleles are to be merged.
+    pub fn survey(&mut self, copy_tenths: Option<u64>) -> Result<DepthSurvey> {
+        let (&Junctions { team, ref tables, layout, .. }, mut depths) = (&self.junctions, None);
         // A fork has three ends, and its description is shorter than their unitigs.
         let layout = layout.with_volume(team, 3 * self.words / 2).with_guessed_volume(team, self.words / 4);
-        let (_, forks) = shuffle::all_to_all(team, layout, tables.iter().collect(), |table, outbox| {
-            alleles::describe::<W>(&*table.cell.read()?, &table.branches.read()?, rules, outbox)
+        let ([forks], []) = shuffle::together(team, [layout], |[forks]| {
+            depths = Some(survey(team, copy_tenths, tables.len(), |survey, index| {
+                let (table, branches) = (tables[index].cell.read()?, tables[index].branches.read()?);
+                table.survey(self.k, survey);
+                forks.with_outbox(|outbox| alleles::describe::<W>(&table, &branches, self.k, outbox))
+            })?);
+            Ok([])
         })?;
+        self.forks = Some(forks);
+        depths.expect("the step has been taken").get(team)
+    }
+
+    /// Merges the alleles of the simple bubbles, after the [survey](Self::survey). No other change may follow.
+    pub fn merge_alleles(&mut self, rules: &PairRules) -> Result<()> {
+        let Junctions { team, ref tables, ref verdicts, .. } = self.junctions;
+        let forks = self.forks.take().expect("the graph has been surveyed");
         let merged = team.map(forks.non_empty(), |index| {
             let (table, branches, mut decided) =
                 (tables[index].cell.read()?, tables[index].branches.read()?, Vec::new());
@@ -193,6 +201,7 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
 
     fn glue(self) -> Result<Glued> {
         let Junctions { team, tables, verdicts, .. } = self.junctions;
+        drop(self.forks);
         team.map(tables, |_| Ok(()))?;
         // A unitig gets at most three words of verdicts.
         let layout = self

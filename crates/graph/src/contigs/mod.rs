@@ -22,6 +22,7 @@ mod text;
 use thresh_exchange::{Result, Team};
 use thresh_rules::alternates::KEY_BASES;
 use thresh_rules::format::Visit;
+use thresh_shuffle::Inbox;
 
 pub use self::bases::{Bases, BasesBuf, PAGE_BASES, page_ranges};
 pub use self::list::{Contig, ContigList, StoredContigs};
@@ -93,21 +94,21 @@ impl Sequences {
 
     /// Takes contigs and alternates that are not paths through a [`UnitigGraph`], and only sorts and names them.
     pub fn without_graph(team: &Team, k: usize, lists: [Vec<StoredContigs>; 2]) -> Result<Self> {
-        Self::order(team, k, lists, Vec::new(), KmerChecksum::default())
+        Self::order(team, k, lists, None, KmerChecksum::default())
     }
 
     /// Sorts the scaffolds in the lists of all nodes, and adds them to the checksums.
     pub fn add_scaffolds(&mut self, team: &Team, lists: Vec<StoredContigs>) -> Result<()> {
-        let (k, lists) = (self.contigs.k, lists.into_iter().map(|list| (list, Vec::new())).collect());
-        let ([sorted], _) = order::sort(team, k, [k], [lists], KmerChecksum::default(), 0)?;
+        let k = self.contigs.k;
+        let ([sorted], _) = order::sort(team, k, [k], [lists], |_| Ok(Vec::new()), KmerChecksum::default(), 0)?;
         self.listed = self.listed.wrapping_add(sorted.listed);
         self.accounted_for = self.accounted_for.wrapping_add(sorted.accounted_for);
         self.scaffolds = Some(sorted.contigs);
         Ok(())
     }
 
-    /// Does the same. Unless any sequence `may_be_held` by a longer one, that is not looked for. `before_hashing` is called before
-    /// anything is sent by its hash. If it takes a reduction, that spares one here.
+    /// Does the same. Unless any sequence `may_be_held` by a longer one, that is not looked for. `before_hashing` is called after
+    /// the first step, before anything is sent by its hash.
     pub fn sort(
         team: &Team,
         graph: &UnitigGraph,
@@ -116,21 +117,21 @@ impl Sequences {
         before_hashing: impl FnOnce() -> Result<()>,
     ) -> Result<Self> {
         let [contigs, mut alternates] = lists;
-        let (kmers, held) = search::search(team, graph, &contigs, &mut alternates, may_be_held, before_hashing)?;
-        Self::order(team, graph.k(), [contigs, alternates], held, kmers)
+        let (kmers, questions) = search::search(team, graph, &contigs, &mut alternates, may_be_held, before_hashing)?;
+        Self::order(team, graph.k(), [contigs, alternates], questions, kmers)
     }
 
-    /// `held` says for each list in turn which of its sequences are left out.
+    /// The `questions` of a search decide which sequences are left out.
     fn order(
         team: &Team,
         k: usize,
         lists: [Vec<StoredContigs>; 2],
-        held: Vec<Vec<usize>>,
+        questions: Option<Inbox>,
         kmers: KmerChecksum,
     ) -> Result<Self> {
-        let mut held = held.into_iter();
-        let lists = lists.map(|lists| lists.into_iter().map(|list| (list, held.next().unwrap_or_default())).collect());
-        let ([contigs, alternates], kmers) = order::sort(team, k, [k, KEY_BASES], lists, kmers, 0)?;
+        let find_held =
+            |[contigs, _]: &[Vec<_>; 2]| questions.map_or(Ok(Vec::new()), |it| search::find_held(team, k, contigs, it));
+        let ([contigs, alternates], kmers) = order::sort(team, k, [k, KEY_BASES], lists, find_held, kmers, 0)?;
         Ok(Self {
             contigs: contigs.contigs,
             alternates: Some(alternates.contigs),

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::with_width;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Later, Result, Team};
 use thresh_rules::sort_key;
 use thresh_shuffle::{BucketLayout, Channel, Inbox, RecordList, together};
 
@@ -40,42 +40,47 @@ fn class_of(len: usize) -> (usize, Range<usize>) {
 }
 
 /// The lists of one kind of sequence. Each comes with the ascending positions of those that are left out.
-pub(super) type Lists = Vec<(StoredContigs, Vec<usize>)>;
+type Lists = Vec<(StoredContigs, Vec<usize>)>;
 
 /// How the words of a team's records are spread over the classes of length. For each class, it has the words of that
 /// class and of all longer ones.
 struct Histogram(Vec<u64>);
 
-impl Histogram {
-    /// Adds up the words that all nodes have in each class, for each kind of sequence.
-    fn of_team(team: &Team, kinds: &[Lists]) -> Result<Vec<Self>> {
+/// The [`Histogram`] of each kind of sequence, which rides on the next step.
+pub(super) struct Histograms(Later<Vec<u64>>);
+
+impl Histograms {
+    /// Adds up the words that all nodes have in each class. Those of sequences that are then left out do no harm.
+    pub fn of_team(team: &Team, kinds: &[Vec<StoredContigs>]) -> Result<Self> {
         let lists =
             Vec::from_iter(kinds.iter().enumerate().flat_map(|(kind, lists)| lists.iter().map(move |it| (kind, it))));
         let empty = || vec![0; kinds.len() * CLASSES];
         let parts = team.for_each(lists.len(), empty, |words, task| {
-            let (kind, (list, held)) = lists[task];
+            let (kind, list) = lists[task];
             let records = list.records.read()?;
             let mut rest = &records[..];
-            for index in 0.. {
-                let before = rest.len();
-                let Some(contig) = (before > 0).then(|| Contig::take(&mut rest, &list.shelf)) else { break };
-                if held.binary_search(&index).is_err() {
-                    words[kind * CLASSES + class_of(contig.sequence.len()).0] +=
-                        (before - rest.len() + contig.sequence.paged_words()) as u64;
-                }
+            while let before @ 1.. = rest.len() {
+                let contig = Contig::take(&mut rest, &list.shelf);
+                words[kind * CLASSES + class_of(contig.sequence.len()).0] +=
+                    (before - rest.len() + contig.sequence.paged_words()) as u64;
             }
             Ok(())
         })?;
         let add = |one: Vec<u64>, other: Vec<u64>| one.iter().zip(other).map(|(a, b)| a + b).collect();
-        let all = team.all_reduce(parts.into_iter().fold(empty(), add), add)?;
+        Ok(Self(team.reduce_later(parts.into_iter().fold(empty(), add), add)))
+    }
+
+    fn get(self, team: &Team) -> Result<Vec<Histogram>> {
         let cumulative = |words: &[u64]| {
             let mut from_here = [words, &[0]].concat();
             (0..CLASSES).rev().for_each(|class| from_here[class] += from_here[class + 1]);
-            Self(from_here)
+            Histogram(from_here)
         };
-        Ok(all.chunks(CLASSES).map(cumulative).collect())
+        Ok(self.0.get(team)?.chunks(CLASSES).map(cumulative).collect())
     }
+}
 
+impl Histogram {
     fn words(&self) -> u64 {
         self.0[0]
     }
@@ -117,23 +122,26 @@ impl Contigs {
     /// Sorts and names the contigs in the lists of all nodes, for a stage that goes on to make others of them. Also gives
     /// their checksums before and after, which must be equal. There are at least as many chunks as `least_words` would fill.
     pub fn sorted(team: &Team, k: usize, lists: Vec<StoredContigs>, least_words: u64) -> Result<(Self, [u64; 2])> {
-        let lists = lists.into_iter().map(|list| (list, Vec::new())).collect();
-        let ([sorted], _) = sort(team, k, [k], [lists], Default::default(), least_words)?;
+        let ([sorted], _) = sort(team, k, [k], [lists], |_| Ok(Vec::new()), Default::default(), least_words)?;
         Ok((sorted.contigs, [sorted.listed, sorted.accounted_for]))
     }
 }
 
 /// Sorts the sequences of all nodes, each kind by itself, in the same three steps. Each has so many `key_bases`, by which
-/// sequences of one length are ordered. The nodes' checksums of `kmers` are added up on the way.
+/// sequences of one length are ordered. The nodes' checksums of `kmers` are added up on the way. `find_held` says for each list in turn
+/// which of its sequences are left out. If it takes a step, that spares the first.
 pub(super) fn sort<const KINDS: usize>(
     team: &Team,
     k: usize,
     key_bases: [usize; KINDS],
-    kinds: [Lists; KINDS],
+    kinds: [Vec<StoredContigs>; KINDS],
+    find_held: impl FnOnce(&[Vec<StoredContigs>; KINDS]) -> Result<Vec<Vec<usize>>>,
     kmers: KmerChecksum,
     least_words: u64,
 ) -> Result<([Sorted; KINDS], KmerChecksum)> {
-    let (histograms, mut checksums) = (Histogram::of_team(team, &kinds)?, Vec::new());
+    let (histograms, mut held) = (Histograms::of_team(team, &kinds)?, find_held(&kinds)?.into_iter());
+    let kinds = kinds.map(|lists| Lists::from_iter(lists.into_iter().map(|it| (it, held.next().unwrap_or_default()))));
+    let (histograms, mut checksums) = (histograms.get(team)?, Vec::new());
     let layout_for = |words: u64| BucketLayout::for_words(team, words.max(least_words)).with_volume(team, words);
     let layouts: [_; KINDS] = std::array::from_fn(|kind| layout_for(histograms[kind].words()));
     let pages: [SentPages; KINDS] = std::array::from_fn(|_| SentPages::default());

@@ -32,7 +32,7 @@ use crate::piece::Piece;
 /// Adds the alternates that are needed for all k-mers of the graph and of its kept unitigs to be written.
 ///
 /// Gives the checksum of those k-mers that this node has found or written. If any sequence `may_be_held`, it also gives the
-/// [positions](held::positions) of those, for each list of contigs and then for each of the given lists of alternates.
+/// questions about that which have reached each list of contigs.
 pub(super) fn search(
     team: &Team,
     graph: &UnitigGraph,
@@ -40,11 +40,12 @@ pub(super) fn search(
     alternates: &mut Vec<StoredContigs>,
     may_be_held: bool,
     before_hashing: impl FnOnce() -> Result<()>,
-) -> Result<(KmerChecksum, Vec<Vec<usize>>)> {
-    let ((unvisited, mut kmers), mut held) = (unvisited(team, graph, contigs)?, Vec::new());
+) -> Result<(KmerChecksum, Option<Inbox>)> {
+    let sizes = Sizes::of_team(team, graph, contigs, alternates)?;
+    let ((unvisited, mut kmers), mut asked) = (unvisited(team, graph, contigs)?, None);
     let all_kept = || unvisited.iter().chain(&graph.kept);
-    let sizes = Sizes::of_team(team, all_kept(), contigs, alternates);
-    let sizes = before_hashing().and_then(|()| sizes.get(team))?;
+    let mut sizes = before_hashing().and_then(|()| sizes.get(team))?;
+    sizes.kept_kmers.entry(graph.k()).and_modify(|kmers| *kmers = kmers.saturating_sub(sizes.visited_kmers));
     let by_list = BucketLayout::with_buckets(team, sizes.most_lists);
     assert!((sizes.most_lists * team.size()) >> Source::LIST_BITS == 0, "a team has fewer than four million lists");
     let mut sent_kmers = sizes.written_kmers;
@@ -57,19 +58,24 @@ pub(super) fn search(
         let join = Join { team, k, by_list, words, skips_visits, asks: is_last && may_be_held };
         let runs = join.send(&kept, contigs, alternates)?;
         let (found, [reports, questions]) = with_width!(k, W => join.match_all::<W>(runs))?;
-        if questions.team_words() > 0 {
-            let layout = by_list.with_volume(team, questions.team_words());
-            let (_, answers) = all_to_all(team, layout, questions.non_empty(), |list, outbox| {
-                held::answer(&contigs[list], k, &questions.take(list)?, outbox)
-            })?;
-            held = answers.map(team, |answers| Ok(held::positions(&answers)))?;
-        }
+        asked = asked.or((questions.team_words() > 0).then_some(questions));
         let write = |list| with_width!(k, W => missing::write_stretches::<W>(team, kept[list], &reports.take(list)?));
         let (more, added): (Vec<_>, Vec<_>) = team.map(reports.non_empty(), write)?.into_iter().unzip();
         alternates.extend(more);
         kmers = kmers + found + added.into_iter().sum();
     }
-    Ok((kmers, held))
+    Ok((kmers, asked))
+}
+
+/// Answers the questions of a [search]. Gives the [positions](held::positions) of the sequences that are held, for each list of contigs and
+/// then for each list of alternates that it was given.
+pub(super) fn find_held(team: &Team, k: usize, contigs: &[StoredContigs], questions: Inbox) -> Result<Vec<Vec<usize>>> {
+    let layout =
+        BucketLayout::with_buckets(team, questions.layout().buckets_per_node).with_volume(team, questions.team_words());
+    let (_, answers) = all_to_all(team, layout, questions.non_empty(), |list, outbox| {
+        held::answer(&contigs[list], k, &questions.take(list)?, outbox)
+    })?;
+    answers.map(team, |answers| Ok(held::positions(&answers)))
 }
 
 /// Gives this node's unitigs that no contig visits, and the checksum of the others. Over all nodes, that is off unless each
@@ -111,7 +117,7 @@ fn unvisited(team: &Team, graph: &UnitigGraph, contigs: &[StoredContigs]) -> Res
 struct Sizes {
     /// The most lists that a node has, of kept unitigs or of written sequences.
     most_lists: usize,
-    /// The kept k-mers at each k, without the visited ones.
+    /// The kept k-mers at each k. At first they include all of the graph's.
     kept_kmers: BTreeMap<usize, u64>,
     written_kmers: u64,
     visited_kmers: u64,
@@ -119,30 +125,34 @@ struct Sizes {
 }
 
 impl Sizes {
-    fn of_team<'a>(
+    fn of_team(
         team: &Team,
-        kept: impl Iterator<Item = &'a KeptList> + Clone,
+        graph: &UnitigGraph,
         contigs: &[StoredContigs],
         alternates: &[StoredContigs],
-    ) -> Later<Self> {
+    ) -> Result<Later<Self>> {
         fn add(mut all: BTreeMap<usize, u64>, (k, kmers): (usize, u64)) -> BTreeMap<usize, u64> {
             *all.entry(k).or_default() += kmers;
             all
         }
+        let kmers_in =
+            |bucket| Ok(graph.bucket(bucket)?.iter().map(|it| (it.sequence.len() + 1 - graph.k()) as u64).sum());
+        let unitigs = team.map(graph.buckets(), kmers_in)?.into_iter().map(|kmers| (graph.k(), kmers));
+        let kept = unitigs.chain(graph.kept.iter().map(|list| (list.k, list.kmers)));
         let own = Self {
             most_lists: kept.clone().count().max(contigs.len() + alternates.len()),
-            kept_kmers: kept.map(|list| (list.k, list.kmers)).fold(BTreeMap::new(), add),
+            kept_kmers: kept.fold(BTreeMap::new(), add),
             written_kmers: contigs.iter().chain(alternates).map(|list| list.sizes.kmers).sum(),
             visited_kmers: contigs.iter().map(|list| list.sizes.visited_kmers).sum(),
             any_without_visits: contigs.iter().any(|list| list.sizes.any_without_visits),
         };
-        team.reduce_later(own, |one, other| Self {
+        Ok(team.reduce_later(own, |one, other| Self {
             most_lists: one.most_lists.max(other.most_lists),
             kept_kmers: other.kept_kmers.into_iter().fold(one.kept_kmers, add),
             written_kmers: one.written_kmers + other.written_kmers,
             visited_kmers: one.visited_kmers + other.visited_kmers,
             any_without_visits: one.any_without_visits || other.any_without_visits,
-        })
+        }))
     }
 }
 

@@ -6,7 +6,7 @@ mod gaps;
 mod spans;
 mod spell;
 
-use thresh_exchange::{Result, Team};
+use thresh_exchange::{Result, Team, Urgency};
 use thresh_graph::Sequences;
 use thresh_rules::pairs::PairRules;
 use thresh_rules::pairs::scaffolds::ScaffoldRules;
@@ -58,6 +58,8 @@ pub(crate) fn add(
         sequences.add_scaffolds(team, longer)?;
         longer = spell_longer(sequences)?;
     }
+    // The copies of checkpoints must arrive before anything is published, and this is the last exchange that can wait for them.
+    team.hurry(Urgency::Low);
     let (totals, figures) = totals.of_team_after(team, figures, || sequences.add_scaffolds(team, longer))?;
     Ok(Outcome { libraries, totals, figures })
 }
