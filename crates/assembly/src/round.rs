@@ -111,7 +111,13 @@ fn run_with<const W: usize>(
         bridges = Some(of_bridges.save(&(counted.rules, &counted.tally), found.parts(), |index| found.part(index))?);
     }
     let walks = cleans && bridges.is_none();
-    let linked = thresh_graph::link::<W>(team, k, &table.fragments(), walks.then_some((&rules, &counts)))?;
+    let linked = thresh_graph::link::<W>(
+        team,
+        k,
+        &table.fragments(),
+        counted.fragment_words,
+        walks.then_some((&rules, &counts)),
+    )?;
     context.enter(k, Phase::JOIN);
     let (mut unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
     table.demote();

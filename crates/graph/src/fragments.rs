@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use thresh_exchange::{Later, Team};
 use thresh_pool::{Pool, Priority};
 use thresh_shuffle::{Record, RecordList, Source, Word};
 
@@ -49,6 +50,13 @@ impl Fragments {
     /// The size of finished fragments.
     pub fn bytes(&self) -> usize {
         self.groups().flatten().map(|source| source.words() * size_of::<Word>()).sum()
+    }
+
+    /// The words that the open and the whole pieces take on all nodes. The whole team must call this.
+    pub fn words<'a>(team: &Team, own: impl Iterator<Item = &'a Self>) -> Later<[u64; 2]> {
+        let add = |a: [u64; 2], b: [u64; 2]| [a[0] + b[0], a[1] + b[1]];
+        let groups = own.flat_map(Self::groups).map(|group| group.map(|source| source.words() as u64));
+        team.reduce_later(groups.fold([0; 2], add), add)
     }
 
     /// The number of groups in which they are saved.

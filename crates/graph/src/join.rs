@@ -29,14 +29,15 @@ pub struct Linked<'a, const W: usize> {
 /// Sends each fragment with an open end to the bucket where it is glued first. This takes one exchange.
 ///
 /// If the graph is to be [cleaned](crate::clean()), `rescue` must give the rules, and the table in which this node has
-/// counted these shards. The walks from their dead ends then begin.
+/// counted these shards. The walks from their dead ends then begin. Unless the team's [`words`](Fragments::words) are given, they take a reduction.
 pub fn link<'a, const W: usize>(
     team: &Team,
     k: usize,
     shards: &[&'a Fragments],
+    words: Option<[u64; 2]>,
     rescue: Option<(&'a Rules, &'a dyn KmerTable<W>)>,
 ) -> Result<Linked<'a, W>> {
-    begin(team, k, shards, rescue, true)
+    begin(team, k, shards, words, rescue, true)
 }
 
 /// Only walks from the dead ends, and gives the bridges. Their saved parts can be [added](Unitigs::add_parts) to unitigs that
@@ -47,13 +48,14 @@ pub fn find_bridges<'a, const W: usize>(
     rules: &'a Rules,
     table: &'a dyn KmerTable<W>,
 ) -> Result<(Unitigs<'a>, u32)> {
-    join(team, begin(team, rules.k, shards, Some((rules, table)), false)?)
+    join(team, begin(team, rules.k, shards, None, Some((rules, table)), false)?)
 }
 
 fn begin<'a, const W: usize>(
     team: &Team,
     k: usize,
     shards: &[&'a Fragments],
+    words: Option<[u64; 2]>,
     rescue: Option<(&'a Rules, &'a dyn KmerTable<W>)>,
     glues: bool,
 ) -> Result<Linked<'a, W>> {
@@ -61,8 +63,8 @@ fn begin<'a, const W: usize>(
     // The walks in the partition of a deep repeat can take one thread as long as this whole step, so those begin first.
     groups.sort_by_cached_key(|[open, whole]| Reverse(open.words() + whole.words()));
     let (open, whole): (Vec<_>, Vec<_>) = groups.iter().map(|&[open, whole]| (open, whole)).unzip();
-    let own = [&open, &whole].map(|sources| sources.iter().map(|source| source.words() as u64).sum::<u64>());
-    let [open_words, whole_words] = team.all_reduce(own, |a, b| [a[0] + b[0], a[1] + b[1]])?;
+    let [open_words, whole_words] =
+        words.map_or_else(|| Fragments::words(team, shards.iter().copied()).get(team), Ok)?;
     let layout = BucketLayout::for_words(team, open_words).with_volume(team, open_words + whole_words);
     // Where coverage is good, there are far fewer walks than fragments.
     let walk_buckets = layout.buckets_per_node.min(layout.buckets_per_node / 4 + 8);

@@ -74,12 +74,24 @@ impl<'a> Input<'a> {
 
     /// Places the reads, unless they are `known`.
     fn place<'k>(self, team: &Team, index: &LazyIndex, known: &'k OnceCell<PlacedReads>) -> Result<&'k PlacedReads> {
+        self.place_after(team, index, known, &|| Ok(()))
+    }
+
+    /// The same, with something to do `first`, on whose steps the first reduction can ride.
+    fn place_after<'k>(
+        self,
+        team: &Team,
+        index: &LazyIndex,
+        known: &'k OnceCell<PlacedReads>,
+        first: &dyn Fn() -> Result<()>,
+    ) -> Result<&'k PlacedReads> {
         if known.get().is_none() {
             let (batches, memo) = (self.batches, &self.memo.placements);
             let portions = if self.store.is_under_churn() { PORTIONS_UNDER_CHURN } else { 1 };
             self.waypoints.restore_placements()?;
-            _ = known
-                .set(with_width!(self.rules.k, W => PlacedReads::place::<W>(team, index, batches, memo, portions, !self.store.follows_another_team()))?);
+            _ = known.set(
+                with_width!(self.rules.k, W => PlacedReads::place::<W>(team, index, batches, memo, portions, first))?,
+            );
         }
         Ok(known.get().expect("it has been set"))
     }
@@ -95,18 +107,18 @@ impl<'a> Joiner<'a> {
     pub fn after_index(
         team: &Team,
         input: Input<'a>,
-        on_indexed: impl FnOnce() -> Result<()>,
+        on_indexed: impl Fn() -> Result<()>,
     ) -> Result<Result<Self, Unusable>> {
         let (index, placed, circles) = (input.index(), OnceCell::new(), Cell::new(None));
         let (sample, lanes) = match input.waypoints.inserts() {
             Some(saved) => on_indexed().map(|()| saved)?,
             None => {
                 let loops = input.graph.loops(team)?;
-                if !input.store.follows_another_team() {
-                    with_width!(input.rules.k, W => index.get::<W>(team).map(drop))?;
-                }
-                on_indexed()?;
-                let placed = input.place(team, &index, &placed)?;
+                let build = || with_width!(input.rules.k, W => index.get::<W>(team)).and_then(|_| on_indexed());
+                let placed = match input.store.follows_another_team() {
+                    true => on_indexed().and_then(|()| input.place(team, &index, &placed))?,
+                    false => input.place_after(team, &index, &placed, &build)?,
+                };
                 circles.set(Some(loops.circles(team)?));
                 let measured = measure_inserts(team, input.graph, placed, input.batches)?;
                 input.waypoints.save_placements(&Vec::from_iter(placed.batches.iter().map(|it| it.0)), &measured)?;

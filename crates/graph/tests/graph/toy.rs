@@ -177,7 +177,7 @@ fn with_graph<const W: usize, T: Send>(
         let own: Vec<_> = own.iter().collect();
         let rescue = rescue.map(|(table, rules)| (rules, NodeTable { table, k, layout, rank: team.rank() }));
         let rescue = rescue.as_ref().map(|(rules, table)| (*rules, table as _));
-        let (unitigs, join_rounds) = join::<W>(team, link::<W>(team, k, &own, rescue).unwrap()).unwrap();
+        let (unitigs, join_rounds) = join::<W>(team, link::<W>(team, k, &own, None, rescue).unwrap()).unwrap();
         next(team, unitigs, join_rounds)
     })
 }

@@ -232,13 +232,13 @@ impl PlacedReads {
         batches: &Batches,
         memo: &PlacementMemo,
         portions: usize,
-        are_all_new: bool,
+        first: &dyn Fn() -> Result<()>,
     ) -> Result<Self> {
         let (mut own, mut new): (BTreeSet<usize>, Vec<usize>) = (BTreeSet::new(), batches.numbers.to_vec());
         own.extend(new.extract_if(.., |number| memo.has(*number)));
         for left in (1..=portions).rev() {
             let portion = Vec::from_iter(new.drain(..new.len().div_ceil(left)));
-            let Some(placed) = Self::look_up::<W>(team, index, batches, portion, memo, are_all_new)? else { break };
+            let Some(placed) = Self::look_up::<W>(team, index, batches, portion, memo, first)? else { break };
             own.extend(placed);
         }
         let placed = Vec::from_iter(own.into_iter().map(|number| (number, memo.0.lock()[&number].clone())));
@@ -270,7 +270,7 @@ impl PlacedReads {
         batches: &Batches,
         new: Vec<usize>,
         PlacementMemo(memo): &PlacementMemo,
-        are_all_new: bool,
+        first: &dyn Fn() -> Result<()>,
     ) -> Result<Option<Vec<usize>>> {
         let (reads, wanted) =
             (2 * batches.pairs_in(new.len()), QUESTIONS_PER_TASK.max(QUESTIONS_PER_RUN * team.size()));
@@ -281,10 +281,7 @@ impl PlacedReads {
         // There are tasks enough for all batches that this node could take over. The last ones get none.
         let tasks = vec![(); most_batches.div_ceil(per_task)];
         let demand = Demand::of_team(team, tasks.len(), reads);
-        if are_all_new {
-            // The index is sure to be needed, so the demand can ride on the building of that.
-            index.get::<W>(team)?;
-        }
+        first()?;
         let demand = demand.get(team)?;
         if demand.questions == 0 {
             return Ok(None);

@@ -41,6 +41,8 @@ pub(crate) struct Table {
     pub(super) sealed: BTreeMap<u32, Sealed>,
     /// What has been scattered during the reading, for the next round, and the batches that it is of.
     pub(super) head_start: Option<(Scatter, Vec<usize>)>,
+    /// The [size](Fragments::words) of the fragments on all nodes, as the last tally has found it.
+    fragment_words: [u64; 2],
 }
 
 /// The result of counting, which is the same on every node.
@@ -49,6 +51,8 @@ pub(crate) struct Counted {
     pub tally: Tally,
     /// The rank that owns each shard.
     pub owners: Vec<usize>,
+    /// The [size](Fragments::words) of the fragments on all nodes, if that has come with the tally.
+    pub fragment_words: Option<[u64; 2]>,
 }
 
 impl Table {
@@ -95,14 +99,19 @@ impl Table {
         let sealer = Sealer::new(options, k, context.team.pool(), input.is_served);
         let (mut tally, owners) = self.count_and_check::<W>(input, k, &sealer)?;
         if let Some((rules, tally)) = known {
-            return self.settle::<W>(context, &sealer, &rules).map(|()| Counted { rules, tally, owners });
+            return self.settle::<W>(context, &sealer, &rules).map(|()| Counted {
+                rules,
+                tally,
+                owners,
+                fragment_words: None,
+            });
         }
         let rules = Rules::of_round(spec, &tally.spectrum);
         if options.min_count.is_none() {
             self.settle::<W>(context, &sealer, &rules)?;
             tally = self.add_up(context)?;
         }
-        Ok(Counted { rules, tally, owners })
+        Ok(Counted { rules, tally, owners, fragment_words: Some(self.fragment_words) })
     }
 
     /// The pieces of unitigs in this node's shards.
@@ -277,15 +286,16 @@ impl Table {
         context.team.for_each(work.len(), || Compactor::<W>::new(rules.k), settle).map(drop)
     }
 
-    /// Adds up the tallies of all shards in the team.
-    fn add_up(&self, context: &Context) -> Result<Tally> {
+    /// Adds up the tallies of all shards in the team, and the sizes of their fragments.
+    fn add_up(&mut self, context @ Context { team, .. }: &Context) -> Result<Tally> {
         let mut own = Tally::default();
         self.sealed.values().for_each(|sealed| own.merge(&sealed.tally));
-        let (all, balance) =
-            context.team.all_reduce((own, context.team.task_balance()), |(mut all, balance), more| {
-                all.merge(&more.0);
-                (all, balance.wrapping_add(more.1))
-            })?;
+        let words = Fragments::words(team, self.sealed.values().flat_map(|it| &it.fragments));
+        let (all, balance) = team.all_reduce((own, team.task_balance()), |(mut all, balance), more| {
+            all.merge(&more.0);
+            (all, balance.wrapping_add(more.1))
+        })?;
+        self.fragment_words = words.get(team)?;
         context.verify("the checksums of the tasks that were skipped or done twice", balance, 0).map(|()| all)
     }
 }
