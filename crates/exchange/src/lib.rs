@@ -78,7 +78,7 @@ pub use sink::{Message, Sink};
 pub use steps::Step;
 pub use sums::Sums;
 pub use switch::Interrupter;
-pub use team::{Answer, Broker, Crew, Later, Leisure, Post, SharedTasks, TaskKind, Team, Urgency, Volume};
+pub use team::{Answer, Broker, Consult, Crew, Later, Leisure, Post, SharedTasks, TaskKind, Team, Urgency, Volume};
 pub use transit::Inflow;
 
 use tokio::io::{AsyncRead, AsyncWrite};

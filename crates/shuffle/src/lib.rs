@@ -31,6 +31,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod mail;
 mod outbox;
 mod record;
 mod remainder;
@@ -46,10 +47,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Shares, Sink, Sums, Team, Volume};
 
+pub use crate::mail::Mail;
 use crate::outbox::Sender;
 pub use crate::outbox::{BucketId, Outbox};
 pub use crate::record::{Compact, Record, Word, take_words};
-pub use crate::remainder::{Workplace, through_crew, through_one, until_quiet};
+pub use crate::remainder::{Workplace, through_crew, until_quiet};
 pub use crate::rows::{Segment, hand_over, join_rows};
 pub use crate::sorting::{counts_to_starts, sorted_by_hash};
 pub use crate::staging::{Staging, StagingBuffer};

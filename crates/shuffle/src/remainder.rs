@@ -3,50 +3,15 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
-use thresh_exchange::{Crew, Post, Result, Shares, Sink, Sums, Team, Volume};
+use thresh_exchange::{Crew, Post, Result, Shares, Sink, Team, Volume};
 
-use crate::{Bucket, BucketLayout, Channel, Inbox, Outbox, Staging, Stagings, fill};
+use crate::{Bucket, BucketLayout, Channel, Inbox, Mail, Outbox, Staging, Stagings, fill};
 
 /// Fewer words than this are handled sooner than threads are started.
 const LEAST_SHARED_WORDS: usize = 1 << 10;
 /// For each word that a member of a crew is handed, it needs so many bytes outside of its buckets: for the messages that it sends, for
 /// those that queue for it, and for the records that wait unpacked.
 const WORKING_BYTES_PER_WORD: usize = 32;
-
-/// Like [`together`](crate::together), for a remainder of work that is [small enough](Team::gatherer) for one node. `produce` also adds this node's
-/// items to a list. One node gets those of all, in no particular order, and what it sends in `finish` arrives in the same step.
-#[track_caller]
-pub fn through_one<T: Serialize + DeserializeOwned, const SHUFFLES: usize, const NUMBERS: usize>(
-    team: &Team,
-    layouts: [BucketLayout; SHUFFLES],
-    produce: impl FnOnce(&[Channel; SHUFFLES], &Mutex<Vec<T>>) -> Result<[u64; NUMBERS]>,
-    finish: impl FnOnce(&[Channel; SHUFFLES], Vec<T>) -> Result<()>,
-) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
-    let (items, sent) = (Mutex::default(), Mutex::new(Vec::new()));
-    let send = |rank: usize, tag: u64, message: &[u8]| {
-        sent.lock().push((rank, (tag, message.to_vec())));
-        Ok(())
-    };
-    let Sums(sums) = fill(team, layouts, &send, |channels| produce(channels, &items))?;
-    let own = (items.into_inner(), std::mem::take(&mut *sent.lock()), sums);
-    let (messages, sums) = team.gather_and_scatter(own, |all| {
-        let (mut all_items, mut all_sums) = (Vec::new(), Sums::default());
-        for (items, messages, sums) in all {
-            all_items.extend(items);
-            sent.lock().extend(messages);
-            all_sums += Sums(sums);
-        }
-        all_sums += fill(team, layouts, &send, |channels| finish(channels, all_items).map(|()| []))?;
-        let mut results = vec![(Vec::new(), all_sums.0); team.size()];
-        sent.lock().drain(..).for_each(|(rank, message)| results[rank].0.push(message));
-        Ok(results)
-    })?;
-    let inboxes = Inbox::of_each(team, layouts);
-    let stagings = Stagings::of(&inboxes);
-    messages.iter().try_for_each(|(tag, message)| stagings.accept(team.rank(), *tag, message))?;
-    stagings.finish(team, inboxes, Sums(sums))
-}
 
 /// The buckets in which a crew works.
 #[derive(Clone, Copy)]
@@ -108,17 +73,27 @@ pub fn through_crew<const SHUFFLES: usize, const NUMBERS: usize>(
         bundle(&mut |work| handle_all(&inbox, work, |bucket, outbox| handle(channels, (bucket, is_first), outbox)))
     };
     if crew.size() == 1 {
-        let gather = |channels: &[Channel; SHUFFLES], all: &Mutex<Vec<Vec<u8>>>| {
-            let (bundles, numbers) = open(channels)?;
-            all.lock().extend(bundles);
+        let mut own = Vec::new();
+        let mail = Mail::of(team, layouts, |channels| {
+            let numbers;
+            (own, numbers) = open(channels)?;
             Ok(numbers)
-        };
-        return through_one(team, layouts, gather, |channels, mut bundles| {
-            while bundles.iter().any(|it| !it.is_empty()) {
-                bundles = advance(channels, &mut bundles.iter().map(Vec::as_slice))?;
+        })?;
+        let mail = team.gather_and_scatter((own, mail), |all| {
+            let (mut bundles, mut mail) = (Vec::new(), Mail::default());
+            for (more, sent) in all {
+                bundles.extend(more);
+                mail.add(sent);
             }
-            Ok(())
-        });
+            mail.add(Mail::of(team, layouts, |channels| {
+                while bundles.iter().any(|it| !it.is_empty()) {
+                    bundles = advance(channels, &mut bundles.iter().map(Vec::as_slice))?;
+                }
+                Ok([])
+            })?);
+            Ok(mail.by_rank(team))
+        })?;
+        return mail.open(team, layouts);
     }
     let inboxes = layouts.map(|layout| Inbox::new(team, layout));
     let stagings = Arc::new(Stagings::of(&inboxes));

@@ -253,33 +253,6 @@ impl Team {
         Ok(result)
     }
 
-    /// Brings the values of all nodes to one, where `finish` makes a result for each rank of them. Gives this node's.
-    #[track_caller]
-    pub fn gather_and_scatter<T: Serialize + DeserializeOwned, R: Serialize + DeserializeOwned>(
-        &self,
-        value: T,
-        finish: impl FnOnce(Vec<T>) -> Result<Vec<R>>,
-    ) -> Result<R> {
-        let step = self.begin_step()?;
-        let (grid, rank, mut values) = (self.grid_in_step(step), self.rank(), vec![value]);
-        for child in grid.children(rank) {
-            values.extend(decode::<Vec<T>>(child, &self.receive_value(child)?)?);
-        }
-        let mut results: Vec<(usize, R)> = match grid.parent(rank) {
-            Some(parent) => {
-                self.send_value(parent, step, &postcard::to_stdvec(&values).expect("values can be encoded"));
-                decode(parent, &self.receive_value(parent)?)?
-            }
-            None => finish(values)?.into_iter().enumerate().collect(),
-        };
-        for child in grid.children(rank) {
-            let below = Vec::from_iter(results.extract_if(.., |it| it.0 == child || grid.parent(it.0) == Some(child)));
-            self.send_value(child, step, &postcard::to_stdvec(&below).expect("values can be encoded"));
-        }
-        self.end_step("gather");
-        Ok(results.pop().expect("there is a result for each rank").1)
-    }
-
     /// Gives every node the value of every node, in the order of their ranks.
     #[track_caller]
     pub fn all_gather<T: Serialize + DeserializeOwned>(&self, value: T) -> Result<Vec<T>> {

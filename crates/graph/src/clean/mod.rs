@@ -16,6 +16,7 @@ mod junction_table;
 mod message;
 mod passage;
 mod passes;
+mod schedule;
 mod unitig_store;
 
 use std::ops::Add;

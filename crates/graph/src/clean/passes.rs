@@ -7,28 +7,22 @@
 //! A pass therefore takes two steps if no two passages are neighbours. Once few passages are left, one node or a crew finishes them,
 //! within the step in which it gets them. So a small pass takes no more than two, however long its rows are. A crew cannot finish a
 //! cycle. If it meets one, its work is dropped, and the passages go on as they were.
+//!
+//! The last passes change a few ends each, so most nodes have no part in them. The node that finishes the passages then leads those steps
+//! as rounds of a single one, and [consults](Team::gather_and_consult) only the nodes that have something to do.
 
 use parking_lot::Mutex;
-use thresh_exchange::{Crew, Result, Team};
-use thresh_rules::{CAUTIOUS_PASSES, MOST_CLEANING_PASSES, Rules};
-use thresh_shuffle::{self as shuffle, BucketLayout, Channel, Compact, Inbox, Outbox, RecordBuckets, Word};
+use thresh_exchange::{Consult, Crew, Result, Team};
+use thresh_rules::Rules;
+use thresh_shuffle::{self as shuffle, BucketLayout, Channel, Compact, Inbox, Mail, Outbox, RecordBuckets, Word};
 
 use super::Junctions;
 use super::junction_table::Outcome;
 use super::passage::{self, Offer, Passage, Row};
+use super::schedule::{Figures, Schedule, Task};
 
-/// The words that a step sends at most for each suspect, and for each word of kinds that has come.
-const WORDS_PER_SUSPECT: u64 = 16;
-/// The same for each word of offers or of passages.
-const WORDS_PER_OFFERED_WORD: u64 = 4;
-
-/// What the tables do in a step, apart from taking what has come.
-#[derive(Clone, Copy)]
-enum Task {
-    JudgeAll,
-    BeginPass(usize),
-    Offer,
-}
+/// One node leads the rounds that concern no more ends than the team has nodes, or than this.
+const FEW_ENDS: usize = 64;
 
 /// Where the passages go in a step.
 #[derive(Clone, Copy)]
@@ -42,48 +36,36 @@ enum Way<'a, 'b> {
 /// What a step has delivered.
 struct Delivered {
     kinds: Inbox,
-    /// There are none if the passages have to go on from where they were before this step.
+    /// See [`Figures::offers`].
     offers: Option<Inbox>,
-    /// The team's suspects, and the ends that it has removed.
-    suspects: u64,
-    removed: u64,
-    /// Whether a crew has finished all passages.
-    was_gathered: bool,
+    figures: Figures,
 }
 
-impl Delivered {
-    /// Whether there may be any passages in the next step.
-    fn has_passages(&self, next: Task) -> bool {
-        !self.was_gathered || matches!(next, Task::BeginPass(_))
-    }
-}
+/// What a node tells the one that leads: its rank, its suspects and the ends that it has removed, its passages, and its kinds.
+type Report = (usize, [u64; 2], Vec<Passage>, Mail);
+/// What it is told: the figures of a round, its mail, and the next round or else that one.
+type Order = (Figures, Mail, Schedule);
 
 impl Junctions<'_> {
     /// Joins the bridges to their neighbours, runs the passes, and then takes out the unitigs that are left out.
     pub fn clean(&mut self, rules: &Rules, min_len: Option<usize>) -> Result<()> {
         let (team, passages) = (self.team, RecordBuckets::new(self.tables.len(), self.team.pool()));
-        let (mut task, mut next_pass, mut words, mut has_cycle) = (Task::JudgeAll, 0, 0, false);
-        let mut last = self.step(rules, self.layout, task, None, None, &passages)?;
-        loop {
-            if let Task::BeginPass(pass) = task {
-                // After a pass that removes nothing, the other cautious passes would do the same.
-                let if_idle = if pass < CAUTIOUS_PASSES { CAUTIOUS_PASSES } else { MOST_CLEANING_PASSES };
-                next_pass = if last.removed > 0 { pass + 1 } else { if_idle };
-            }
-            has_cycle |= last.offers.is_none();
-            (task, words) = match (last.offers.as_ref().map(Inbox::team_words), last.suspects + last.kinds.team_words())
+        let mut schedule = Schedule::default();
+        let mut last = take_step(team, self.layout, None, &passages, |kinds, way| {
+            self.advance(rules, schedule.task, None, &passages, (kinds, way))
+        })?;
+        while let Some(next) = schedule.after(last.figures) {
+            let layout = self.layout.with_volume(team, next.words).with_guessed_volume(team, next.likely_words());
+            let crew = team.crew(next.likely_words() * size_of::<Word>() as u64);
+            (schedule, last) = match crew.filter(|crew| next.may_have_passages && (crew.size() == 1 || !next.has_cycle))
             {
-                (None, _) => (Task::Offer, words),
-                (Some(0), suspects) if suspects == 0 || next_pass == MOST_CLEANING_PASSES => break,
-                (Some(0), suspects) => (Task::BeginPass(next_pass), WORDS_PER_SUSPECT * suspects),
-                (Some(offered), _) => (Task::Offer, WORDS_PER_OFFERED_WORD * offered),
+                Some(crew) if crew.size() == 1 => self.take_rounds_through_one(rules, next, last, &passages)?,
+                crew => {
+                    let advance =
+                        |kinds: &Channel, way: Way| self.advance(rules, next.task, Some(last), &passages, (kinds, way));
+                    (next, take_step(team, layout, crew, &passages, advance)?)
+                }
             };
-            has_cycle &= matches!(task, Task::Offer);
-            let likely_words = words / WORDS_PER_OFFERED_WORD;
-            let layout = self.layout.with_volume(team, words).with_guessed_volume(team, likely_words);
-            let crew = team.crew(likely_words * size_of::<Word>() as u64);
-            let crew = crew.filter(|crew| last.has_passages(task) && (crew.size() == 1 || !has_cycle));
-            last = self.step(rules, layout, task, crew, Some(last), &passages)?;
         }
         team.map(self.tables.iter_mut().enumerate().collect(), |(index, table)| {
             let (kinds, mut outcome) = (last.kinds.take(index)?, Outcome::default());
@@ -96,15 +78,43 @@ impl Junctions<'_> {
         Ok(())
     }
 
-    fn step(
+    /// Takes the `first` step and those that follow while they concern few ends, all in one. Also gives the last of them.
+    fn take_rounds_through_one(
         &mut self,
         rules: &Rules,
-        layout: BucketLayout,
+        first: Schedule,
+        before: Delivered,
+        passages: &RecordBuckets,
+    ) -> Result<(Schedule, Delivered)> {
+        let (team, layouts) = (self.team, [self.layout; 2]);
+        let mut report = |task, last| -> Result<Report> {
+            let (own, mut counts) = (Mutex::default(), [0; 2]);
+            let mail = Mail::of(team, layouts, |[kinds, _]| {
+                counts = self.advance(rules, task, Some(last), passages, (kinds, Way::ToOne(&own)))?;
+                Ok([])
+            })?;
+            Ok((team.rank(), counts, own.into_inner(), mail))
+        };
+        let open = |figures, mail: Mail| {
+            mail.open(team, layouts).map(|([kinds, offers], [])| Delivered { kinds, offers: Some(offers), figures })
+        };
+        let (figures, mail, last) = team.gather_and_consult(
+            report(first.task, before)?,
+            |(figures, mail, next): Order| report(next.task, open(figures, mail)?),
+            |reports, consult| lead(team, layouts, first, reports, consult),
+        )?;
+        Ok((last, open(figures, mail)?))
+    }
+
+    /// Does this node's part of a step. Gives its suspects, and the ends that it has removed.
+    fn advance(
+        &mut self,
+        rules: &Rules,
         task: Task,
-        crew: Option<Crew>,
         last: Option<Delivered>,
         passages: &RecordBuckets,
-    ) -> Result<Delivered> {
+        (kinds, way): (&Channel, Way),
+    ) -> Result<[u64; 2]> {
         let (team, verdicts) = (self.team, &self.verdicts);
         let has_mail = |inbox: &Inbox, index| inbox.buckets().words_in(index) > 0;
         // The other tables are not touched, so they stay on disk if they have been spilled.
@@ -115,39 +125,72 @@ impl Junctions<'_> {
                 || matches!(task, Task::BeginPass(_)) && table.suspects > 0
         });
         let (busy, own_suspects) = (Vec::from_iter(busy), &mut self.suspects);
-        let produce = |kinds: &Channel, way: Way| {
-            *own_suspects -= busy.iter().map(|(_, table)| table.suspects).sum::<u64>();
-            let counts = team.map(busy, |(index, table)| {
-                let (mut outcome, mut mail, mut removed) = (Outcome::default(), None, 0);
-                if let Some(last) = &last {
-                    outcome.passages = passages.take(index)?.records().map(|Compact(passage)| passage).collect();
-                    let (kinds, mut offers) = (last.kinds.take(index)?, Vec::new());
-                    if let Some(inbox) = &last.offers {
-                        let arrived = inbox.take(index)?.records().map(|Compact(offer)| offer).collect();
-                        offers = passage::end_round(&mut outcome.passages, arrived);
+        *own_suspects -= busy.iter().map(|(_, table)| table.suspects).sum::<u64>();
+        let counts = team.map(busy, |(index, table)| {
+            let (mut outcome, mut mail, mut removed) = (Outcome::default(), None, 0);
+            if let Some(last) = &last {
+                outcome.passages = passages.take(index)?.records().map(|Compact(passage)| passage).collect();
+                let (kinds, mut offers) = (last.kinds.take(index)?, Vec::new());
+                if let Some(inbox) = &last.offers {
+                    let arrived = inbox.take(index)?.records().map(|Compact(offer)| offer).collect();
+                    offers = passage::end_round(&mut outcome.passages, arrived);
+                }
+                mail = (!kinds.is_empty() || !offers.is_empty()).then_some((kinds, offers));
+            }
+            if mail.is_some() || matches!(task, Task::JudgeAll | Task::BeginPass(_)) {
+                table.suspects = table.cell.update(|table| {
+                    mail.into_iter().for_each(|(kinds, offers)| table.receive(&kinds, offers, rules, &mut outcome));
+                    match task {
+                        Task::JudgeAll => table.judge_all(rules, &mut outcome),
+                        Task::BeginPass(pass) => removed = table.remove_artifacts(rules, pass, &mut outcome) as u64,
+                        Task::Offer => (),
                     }
-                    mail = (!kinds.is_empty() || !offers.is_empty()).then_some((kinds, offers));
-                }
-                if mail.is_some() || matches!(task, Task::JudgeAll | Task::BeginPass(_)) {
-                    table.suspects = table.cell.update(|table| {
-                        mail.into_iter().for_each(|(kinds, offers)| table.receive(&kinds, offers, rules, &mut outcome));
-                        match task {
-                            Task::JudgeAll => table.judge_all(rules, &mut outcome),
-                            Task::BeginPass(pass) => removed = table.remove_artifacts(rules, pass, &mut outcome) as u64,
-                            Task::Offer => (),
-                        }
-                        table.suspects.len() as u64
-                    })?;
-                }
-                verdicts.append(index, &outcome.verdicts)?;
-                passages.append(index, &send(outcome, kinds, way)?)?;
-                Ok([table.suspects, removed])
-            })?;
-            *own_suspects += counts.iter().map(|it| it[0]).sum::<u64>();
-            Ok([*own_suspects, counts.iter().map(|it| it[1]).sum()])
-        };
-        take_step(team, layout, crew, passages, produce)
+                    table.suspects.len() as u64
+                })?;
+            }
+            verdicts.append(index, &outcome.verdicts)?;
+            passages.append(index, &send(outcome, kinds, way)?)?;
+            Ok([table.suspects, removed])
+        })?;
+        *own_suspects += counts.iter().map(|it| it[0]).sum::<u64>();
+        Ok([*own_suspects, counts.iter().map(|it| it[1]).sum()])
     }
+}
+
+/// Finishes the passages of each round, and has the next taken if it is small. Gives the last order for each rank.
+fn lead(
+    team: &Team,
+    layouts: [BucketLayout; 2],
+    mut schedule: Schedule,
+    mut reports: Vec<Report>,
+    consult: &mut Consult<Report, Order>,
+) -> Result<Vec<Order>> {
+    let (mut suspects, is_small) =
+        (vec![0; team.size()], |it: &Schedule| it.ends() <= team.size().max(FEW_ENDS) as u64);
+    loop {
+        let (mut passages, mut mail, mut removed) = (Vec::new(), Mail::default(), 0);
+        for (rank, counts, more, sent) in reports {
+            (suspects[rank], removed) = (counts[0], removed + counts[1]);
+            passages.extend(more);
+            mail.add(sent);
+        }
+        mail.add(Mail::of(team, layouts, |[_, offers]| {
+            offers.with_outbox(|outbox| passage::finish_alone(passages, |it| send_offer(outbox, it))).map(|()| [])
+        })?);
+        let (kinds, offers) = (mail.team_words(0), Some(mail.team_words(1)));
+        let figures = Figures { kinds, offers, suspects: suspects.iter().sum(), removed, was_gathered: true };
+        let all = mail.by_rank(team).into_iter();
+        let Some(next) = schedule.after(figures).filter(is_small) else {
+            return Ok(all.map(|mail| (figures, mail, schedule)).collect());
+        };
+        let begins_pass = matches!(next.task, Task::BeginPass(_));
+        let busy = all.enumerate().filter(|(rank, mail)| !mail.is_empty() || begins_pass && suspects[*rank] > 0);
+        (schedule, reports) = (next, consult(busy.map(|(rank, mail)| (rank, (figures, mail, next))).collect())?);
+    }
+}
+
+fn send_offer(outbox: &mut Outbox, offer: Offer) -> Result<()> {
+    outbox.send(offer.to.table, &Compact(offer))
 }
 
 /// Takes the step in which `produce` sends the kinds and deals with the passages. It gives this node's suspects and removed ends.
@@ -158,16 +201,9 @@ fn take_step(
     passages: &RecordBuckets,
     produce: impl FnOnce(&Channel, Way) -> Result<[u64; 2]>,
 ) -> Result<Delivered> {
-    let send_offer = |outbox: &mut Outbox, offer: Offer| outbox.send(offer.to.table, &Compact(offer));
     let mut has_cycle = false;
     let ([kinds, offers], [suspects, removed]) = match &crew {
         None => shuffle::together(team, [layout; 2], |[kinds, offers]| produce(kinds, Way::Offers(offers)))?,
-        Some(crew) if crew.size() == 1 => shuffle::through_one(
-            team,
-            [layout; 2],
-            |[kinds, _], all| produce(kinds, Way::ToOne(all)),
-            |[_, offers], all| offers.with_outbox(|outbox| passage::finish_alone(all, |it| send_offer(outbox, it))),
-        )?,
         Some(crew) => {
             let ([kinds, offers, cycles], numbers) = shuffle::join_rows(
                 team,
@@ -185,7 +221,8 @@ fn take_step(
         }
     };
     let (offers, was_gathered) = ((!has_cycle).then_some(offers), crew.is_some() && !has_cycle);
-    Ok(Delivered { kinds, offers, suspects, removed, was_gathered })
+    let (words, offered) = (kinds.team_words(), offers.as_ref().map(Inbox::team_words));
+    Ok(Delivered { kinds, offers, figures: Figures { kinds: words, offers: offered, suspects, removed, was_gathered } })
 }
 
 /// Sends what one table has to tell other junctions. Gives the records of the passages that may have to go on.
@@ -199,7 +236,7 @@ fn send(outcome: Outcome, kinds: &Channel, way: Way) -> Result<Vec<Word>> {
                 Compact(passage).append_to(&mut staying);
                 match way {
                     Way::ToCrew(_) => passage.hand_over(outbox),
-                    _ => passage.offers().try_for_each(|offer| outbox.send(offer.to.table, &Compact(offer))),
+                    _ => passage.offers().try_for_each(|offer| send_offer(outbox, offer)),
                 }
             })
         })?,

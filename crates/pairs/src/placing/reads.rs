@@ -226,6 +226,7 @@ struct Pending<T> {
 
 impl PlacedReads {
     /// Looks up the reads that are not in the memo yet, in so many `portions`. The memo gets each portion when that is complete.
+    /// Before each it calls `first`, on whose steps its first reduction can ride.
     pub fn place<const W: usize>(
         team: &Team,
         index: &LazyIndex,
