@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use thresh_dna::with_width;
-use thresh_exchange::{Post, Presence, Result, Sink, Team};
+use thresh_exchange::{Post, Result, Sink, Team};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::library::{GivenAs, ReadLengths};
 use thresh_rules::{Options, ReadFacts, Sampling, Series};
@@ -38,10 +38,9 @@ use crate::trim::TailCache;
 
 /// The tag with which a member says that it has finished reading. No other message has it.
 const HAS_READ: u64 = u64::MAX;
-/// A member that is less present than this stops sending. It needs its processors to receive, and others can scatter its batches later.
-const LEAST_PRESENCE: Presence = Presence(33);
-/// Presence is measured over about so many batches of each thread. Until then it still shows how the threads fared in the reading.
-const BATCHES_TO_MEASURE: usize = 32;
+/// A member stops once it has received so many times what it has sent, and so many bytes more. It is then slower than most, and needs
+/// its processors to receive. Others can scatter its batches later. Its presence would not tell, since that falls on every busy host.
+const MOST_LAG: (u64, u64) = (2, 32 << 20);
 
 /// What a member needs to begin early. The whole team must call each method.
 pub struct EarlyStart<'a> {
@@ -164,10 +163,7 @@ impl EarlyStart<'_> {
         let batches = ((so_far.batches as f64 * so_far.scale) as usize).max(1);
         let hop = Arc::new(Hop::new(self.team, batches, &Vec::from_iter(0..batches), shares));
         let send = |sender: &mut Sender, batch: &Batch, post: &Post| sender.send(self.team, &hop, batch, post);
-        Ok(HeadStart {
-            sent: self.send_while_others_read(&hop, BATCHES_TO_MEASURE, Sender::default, send)?,
-            work: Work::Hop(hop),
-        })
+        Ok(HeadStart { sent: self.send_while_others_read(&hop, Sender::default, send)?, work: Work::Hop(hop) })
     }
 
     /// Scatters this member's batches, for as long as others are reading. `shares` are those of the shards.
@@ -192,7 +188,7 @@ impl EarlyStart<'_> {
         let (Scatter { plan, bins, .. }, before) = (&*scatter, team.gauges().sent());
         let sent = with_width!(plan.k(), W => {
             let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), Vec::new());
-            self.send_while_others_read(&scatter, 0, tools, |(cutter, counter, spans, clipped), batch, post| {
+            self.send_while_others_read(&scatter, tools, |(cutter, counter, spans, clipped), batch, post| {
                 let whole = batch.stretches(spans);
                 for quarters in runs_of(0, whole, plan.k()) {
                     let part = stretches_in(whole, &quarters, plan.k(), clipped);
@@ -212,16 +208,16 @@ impl EarlyStart<'_> {
     }
 
     /// Sends this member's batches, as soon as it has read them all, until the late members have finished too. That is one step.
-    /// Its presence is not heeded for the first `unmeasured` batches of each thread.
     fn send_while_others_read<T: Send>(
         &self,
         sink: &Arc<impl Sink + 'static>,
-        unmeasured: usize,
         tools: impl Fn() -> T + Sync,
         send: impl Fn(&mut T, &Batch, &Post) -> Result<()> + Sync,
     ) -> Result<Vec<usize>> {
         let (team, (late, is_late), sent) = (self.team, self.late, Mutex::new(Vec::new()));
         let arrivals = Arc::new(Arrivals { sink: sink.clone(), still_reading: late.into() });
+        let (gauges, before) = (team.gauges(), (team.gauges().received(), team.gauges().sent().1));
+        let lags = || gauges.received() - before.0 > MOST_LAG.0 * (gauges.sent().1 - before.1) + MOST_LAG.1;
         team.exchange_into(arrivals.clone(), |post| {
             let batches = (self.finish_reading)()?;
             if is_late {
@@ -229,13 +225,11 @@ impl EarlyStart<'_> {
                 post.flush();
             }
             team.for_each(batches, tools, |tools, index| {
-                let is_in_spell = index >= unmeasured * team.threads() && team.presence() < LEAST_PRESENCE;
-                if arrivals.still_reading.load(Relaxed) == 0 || is_in_spell {
+                if arrivals.still_reading.load(Relaxed) == 0 || lags() {
                     return Ok(());
                 }
                 send(tools, &self.trimmed(index)?.0, post)?;
                 sent.lock().push(index);
-                team.note_presence();
                 Ok(())
             })
         })?;
