@@ -32,7 +32,7 @@ impl Team {
     }
 
     #[cfg(test)]
-    fn run_on_grid<T: Send>(
+    pub(crate) fn run_on_grid<T: Send>(
         grid: Grid,
         threads: usize,
         send_budget: usize,

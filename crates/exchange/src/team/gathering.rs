@@ -109,7 +109,7 @@ mod tests {
                     Ok(team.rank() / divisor)
                 };
                 let finish = |ranks: Vec<usize>, consult: &mut Consult<usize, usize>| {
-                    assert_eq!(consult(Vec::new())?, []);
+                    assert!(consult(Vec::new())?.is_empty());
                     for divisor in 1..40 {
                         let named = ranks.iter().filter(|&&rank| divides(divisor, rank));
                         let mut answers = consult(named.map(|&rank| (rank, divisor)).collect())?;
