@@ -326,7 +326,7 @@ fn count_late_readers(judge: &Arc<Judge>) {
         }
     }
     let filter: tracing_subscriber::filter::Targets =
-        "thresh_assembly::count::early,thresh_cluster::job::ingest".parse().unwrap();
+        "thresh_assembly::count::early,thresh_assembly::regroup,thresh_cluster::job::ingest".parse().unwrap();
     let tally = Tally(judge.clone());
     drop(std::thread::spawn(|| tracing_subscriber::registry().with(tally).with(filter).try_init()).join().unwrap());
 }
