@@ -197,7 +197,7 @@ impl Backlog {
     /// The bytes that each partner can be sent while this node does so many tasks. A slow spell slows both alike.
     fn bytes_sent_during(&self, worth: Worth, tasks: usize) -> usize {
         let mebibytes = worth.computing.div_duration_f64(MOST_TIME_TO_SEND_MIB) * tasks as f64 / self.threads as f64;
-        if self.partners == 0 { usize::MAX } else { (mebibytes * f64::from(1 << 20)) as usize / self.partners }
+        ((mebibytes * f64::from(1 << 20)) as usize).checked_div(self.partners).unwrap_or(usize::MAX)
     }
 
     /// How many of the tasks that are `left` should go to a partner. That is two thirds of what would leave all threads of the two with as
