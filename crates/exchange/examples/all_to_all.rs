@@ -6,7 +6,7 @@
 //! - `bare,tcp|tls,FRAME_KIB,AT_ONCE` writes to so many peers at a time, with nothing between it and the connections.
 //! - `direct|relayed,tcp|tls,MESSAGE_KIB,BUDGET_MIB` is one step of the exchange, in one hop or in two.
 //!
-//! Rank 0 prints the time of each trial, and the time of an empty step and of a reduction.
+//! Rank 0 prints the time of each trial, what it has cost the mean host on Linux, and the time of an empty step and of a reduction.
 
 use std::io;
 use std::sync::Arc;
@@ -48,11 +48,13 @@ fn main() -> Result<()> {
         };
         let (is_tls, piece, limit) = (security == "tls", kibibytes.parse::<usize>()? << 10, limit.parse::<usize>()?);
         let pieces = (bytes / (size - 1) / piece).max(1);
+        let costs = std::cell::OnceCell::new();
         let time = |work: &mut dyn FnMut() -> Result<()>| -> Result<f64> {
             barrier()?;
-            let start = Instant::now();
+            let (start, before) = (Instant::now(), counters());
             work()?;
             barrier()?;
+            costs.get_or_init(|| Vec::from_iter(counters().into_iter().zip(before).map(|(now, before)| now - before)));
             Ok(start.elapsed().as_secs_f64())
         };
         barrier()?;
@@ -73,16 +75,46 @@ fn main() -> Result<()> {
             let [empty, reduce] = [empty, reduce].map(|seconds| 1e3 * seconds / f64::from(EMPTY_STEPS));
             (seconds, format!(", empty step {empty:.1} ms, reduction {reduce:.1} ms"))
         };
+        let add = |a: Vec<f64>, b: Vec<f64>| Vec::from_iter(a.iter().zip(b).map(|(a, b)| a + b));
+        let (costs, sent) =
+            (clock.all_reduce(costs.into_inner().unwrap_or_default(), add)?, piece * pieces * (size - 1));
         if host.rank == 0 {
-            println!(
-                "{trial}: {seconds:.2} s, {:.0} MB/s{steps}",
-                (piece * pieces * (size - 1)) as f64 / 1e6 / seconds
-            );
+            let each = COUNTERS
+                .iter()
+                .zip(costs)
+                .map(|(name, sum)| format!(" {name}={:.2}", sum * 1e9 / (size * sent) as f64));
+            let (rate, each) = (sent as f64 / 1e6 / seconds, String::from_iter(each));
+            println!("{trial}: {seconds:.2} s, {rate:.0} MB/s{steps}; for each GB:{each}");
         }
     }
     // A host that left at once would cut off the last barrier for the others.
     std::thread::sleep(Duration::from_millis(300));
     Ok(())
+}
+
+/// What [`counters`] gives.
+const COUNTERS: [&str; 6] = ["own_cpu_s", "host_cpu_s", "stolen_s", "k_segments", "k_sent_again", "ip_gb"];
+
+/// Running totals of this process and its host. Those that the system does not tell are zero.
+fn counters() -> [f64; COUNTERS.len()] {
+    let text = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let ticks = |path, fields: &[usize]| {
+        let numbers = Vec::from_iter(text(path).split_whitespace().map(|it| it.parse().unwrap_or(0.0)));
+        fields.iter().filter_map(|&at| numbers.get(at)).sum::<f64>() / 100.0
+    };
+    let named = |path, name| {
+        let text = text(path);
+        let mut fields = text.lines().zip(text.lines().skip(1)).flat_map(|(a, b)| a.split(' ').zip(b.split(' ')));
+        fields.find(|it| it.0 == name).and_then(|it| it.1.parse().ok()).unwrap_or(0.0)
+    };
+    [
+        ticks("/proc/self/stat", &[13, 14]),
+        ticks("/proc/stat", &[1, 2, 3, 6, 7]),
+        ticks("/proc/stat", &[8]),
+        named("/proc/net/snmp", "OutSegs") / 1e3,
+        named("/proc/net/snmp", "RetransSegs") / 1e3,
+        named("/proc/net/netstat", "OutOctets") / 1e9,
+    ]
 }
 
 impl Host {
