@@ -33,6 +33,16 @@ impl<'a> Sequence<'a> {
         out.extend(self.words().map(u64::to_le_bytes));
     }
 
+    /// Appends that of some of its bases.
+    #[inline(always)]
+    pub fn write_part(self, bases: Range<usize>, out: &mut Vec<Word>) {
+        let mut at = bases.start;
+        while at < bases.end {
+            (self.window(at as isize) & first_bases(bases.end - at)).write(out);
+            at += 32;
+        }
+    }
+
     /// The number of bases.
     #[inline]
     pub fn len(self) -> usize {

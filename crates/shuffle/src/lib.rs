@@ -32,6 +32,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod mail;
+mod message;
 mod outbox;
 mod record;
 mod remainder;
@@ -111,15 +112,15 @@ pub fn total(team: &Team, own: usize) -> Result<u64> {
 pub struct Inbox {
     layout: BucketLayout,
     buckets: Arc<RecordBuckets>,
-    /// The bytes that all nodes received.
-    team_bytes: u64,
+    /// The words that all nodes received.
+    team_words: u64,
 }
 
 impl Inbox {
     #[track_caller]
     fn new(team: &Team, layout: BucketLayout) -> Self {
         let buckets = RecordBuckets::new(layout.buckets_per_node, team.pool());
-        Self { layout, buckets: Arc::new(buckets), team_bytes: 0 }
+        Self { layout, buckets: Arc::new(buckets), team_words: 0 }
     }
 
     /// The layout of the shuffle that filled this.
@@ -147,9 +148,9 @@ impl Inbox {
         self.buckets.words()
     }
 
-    /// About the number of words that all nodes received. It is zero only if they received none.
+    /// The number of words that all nodes received.
     pub fn team_words(&self) -> u64 {
-        self.team_bytes.div_ceil(size_of::<Word>() as u64)
+        self.team_words
     }
 
     /// Handles each of this node's buckets on the node's threads, and returns the results in the order of the buckets.
@@ -280,7 +281,7 @@ pub fn together<const SHUFFLES: usize, const NUMBERS: usize>(
     stagings.finish(team, inboxes, sums)
 }
 
-/// Lends `produce` a channel for each layout, whose position is the tag of its messages. Gives the bytes that each has sent, and
+/// Lends `produce` a channel for each layout, whose position is the tag of its messages. Gives the words that each has sent, and
 /// then the numbers.
 fn fill<const SHUFFLES: usize, const NUMBERS: usize>(
     team: &Team,
@@ -289,17 +290,17 @@ fn fill<const SHUFFLES: usize, const NUMBERS: usize>(
     produce: impl FnOnce(&[Channel; SHUFFLES]) -> Result<[u64; NUMBERS]>,
 ) -> Result<Sums> {
     const { assert!(SHUFFLES + NUMBERS <= Sums::COUNT) };
-    let bytes = &[(); SHUFFLES].map(|()| AtomicU64::new(0));
+    let words = &[(); SHUFFLES].map(|()| AtomicU64::new(0));
     let senders: [_; SHUFFLES] = std::array::from_fn(|at| {
         move |rank, message: &[u8]| {
-            bytes[at].fetch_add(message.len() as u64, Relaxed);
+            words[at].fetch_add(message::words_in(message), Relaxed);
             send(rank, at as u64, message)
         }
     });
     let channels = std::array::from_fn(|at| Channel::new(team, layouts[at], &senders[at]));
     let numbers = produce(&channels)?;
     channels.iter().try_for_each(Channel::flush)?;
-    Ok(Sums::of(bytes.iter().map(|bytes| bytes.load(Relaxed)).chain(numbers)))
+    Ok(Sums::of(words.iter().map(|words| words.load(Relaxed)).chain(numbers)))
 }
 
 /// Hands each message to the shuffle that its tag names.
@@ -318,7 +319,7 @@ impl Stagings {
         Sums(sums): Sums,
     ) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
         self.0.iter().try_for_each(|staging| staging.finish_on(team))?;
-        inboxes.iter_mut().zip(sums).for_each(|(inbox, bytes)| inbox.team_bytes = bytes);
+        inboxes.iter_mut().zip(sums).for_each(|(inbox, words)| inbox.team_words = words);
         Ok((inboxes, std::array::from_fn(|at| sums[SHUFFLES + at])))
     }
 }

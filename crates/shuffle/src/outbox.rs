@@ -1,28 +1,22 @@
-//! The two ends of a shuffle: an [`Outbox`] packs records into messages, and the receiver unpacks them into its buckets.
+//! The sending end of a shuffle.
 //!
-//! Each sending thread fills one block with records for all destinations, sorts the block by bucket, and cuts it into
-//! messages. A message is a series of *runs*. A run is two numbers of variable length, followed by records for one
-//! bucket. The numbers say how far that bucket lies beyond the one of the run before, and how many words follow.
-//!
-//! In a large team a block has fewer records than there are buckets, so most runs hold one record. Nothing here
-//! therefore takes time or memory for each bucket of the team, and the two numbers usually take a byte each.
+//! Each thread fills one block with records for all destinations, sorts the block by bucket, and cuts it into [messages](crate::message).
+//! In a large team a block has fewer records than there are buckets, so nothing here takes time or memory for each bucket of the team.
 
-use std::io;
 use std::sync::Arc;
 
 use thresh_dna::prefetch;
-use thresh_exchange::{Result, Shares, Sink};
+use thresh_exchange::{Result, Shares};
 
+use crate::message::Message;
 use crate::record::{Record, Word};
 use crate::sorting::counts_to_starts;
-use crate::staging::Staging;
+use crate::staging::SHORT_WORDS;
 
 /// A thread sorts and sends its records when they fill this many words.
 const BLOCK_WORDS: usize = 128 << 10;
 /// A message is sent once it has this many bytes.
 const MESSAGE_BYTES: usize = 192 << 10;
-/// Most records have no more words than this.
-const SHORT_WORDS: usize = 8;
 /// A block is larger than some processors' second-level cache, so a record is fetched this many records before it is copied.
 const PREFETCHED_RECORDS: usize = 16;
 
@@ -51,7 +45,7 @@ pub struct Outbox<'a> {
     words: Vec<Word>,
     addresses: Vec<Address>,
     half_sorted: Vec<Address>,
-    message: Vec<u8>,
+    message: Message,
 }
 
 impl<'a> Outbox<'a> {
@@ -108,8 +102,8 @@ impl<'a> Outbox<'a> {
         if let Some(large) = self.addresses.pop_if(|it| (it.end - it.start) as usize > BLOCK_WORDS) {
             let earlier = self.words[..large.start as usize].to_vec();
             let mut message = std::mem::replace(&mut self.words, earlier).into_flattened();
-            let head = postcard::to_stdvec(&(large.bucket, large.end - large.start)).expect("numbers can be encoded");
-            message.splice(..large.start as usize * size_of::<Word>(), head);
+            self.message.add_head(large.bucket, (large.end - large.start) as usize);
+            message.splice(..large.start as usize * size_of::<Word>(), self.message.take().iter().copied());
             (self.send)(large.rank as usize, &message)?;
         }
         self.flush()
@@ -123,42 +117,20 @@ impl<'a> Outbox<'a> {
         counting_sort(half_sorted, addresses, *nodes, |address| address.rank);
         let mut ahead = addresses.iter().skip(PREFETCHED_RECORDS).map(|address| address.start as usize);
         for for_node in addresses.chunk_by(|a, b| a.rank == b.rank) {
-            let (mut runs, mut before) = (for_node.chunk_by(|a, b| a.bucket == b.bucket).peekable(), 0);
-            while let Some(run) = runs.next() {
-                let len: u32 = run.iter().map(|address| address.end - address.start).sum();
-                postcard::to_io(&(run[0].bucket - before, len), &mut *message).expect("a list can grow");
-                for address in run {
-                    if let Some(start) = ahead.next() {
-                        prefetch(&words[start]);
-                        prefetch(&words[start + SHORT_WORDS - 1]);
-                    }
-                    copy_record(words, address, message);
+            for (left, address) in (0..for_node.len()).rev().zip(for_node) {
+                if let Some(start) = ahead.next() {
+                    prefetch(&words[start]);
+                    prefetch(&words[start + SHORT_WORDS - 1]);
                 }
-                before = run[0].bucket;
-                if message.len() >= MESSAGE_BYTES || runs.peek().is_none() {
-                    send(run[0].rank as usize, message)?;
-                    message.clear();
-                    before = 0;
+                message.add(address.bucket, &words[address.start as usize..], (address.end - address.start) as usize);
+                if message.len() >= MESSAGE_BYTES || left == 0 {
+                    send(address.rank as usize, message.take())?;
                 }
             }
         }
         words.clear();
         addresses.clear();
         Ok(())
-    }
-}
-
-/// Appends a record of a block that ends in [`SHORT_WORDS`] spare words. Copying a fixed number of words costs far less
-/// than copying the right number.
-#[inline(always)]
-fn copy_record(words: &[Word], address: &Address, out: &mut Vec<u8>) {
-    let (words, len) = (&words[address.start as usize..], (address.end - address.start) as usize);
-    if len <= SHORT_WORDS {
-        let end = out.len() + len * size_of::<Word>();
-        out.extend_from_slice(words[..SHORT_WORDS].as_flattened());
-        out.truncate(end);
-    } else {
-        out.extend_from_slice(words[..len].as_flattened());
     }
 }
 
@@ -175,35 +147,15 @@ fn counting_sort(unsorted: &[Address], sorted: &mut Vec<Address>, keys: usize, k
     }
 }
 
-/// Appends each run of a message to its bucket. All threads go through the buckets in one order, so they pass a busy one by, or they
-/// would queue behind whichever has to spill.
-impl Sink for Staging {
-    fn accept(&self, _: usize, _: u64, mut message: &[u8]) -> io::Result<()> {
-        self.with_buffer(|buffer| {
-            let (mut bucket, mut put_off) = (0, Vec::new());
-            while !message.is_empty() {
-                let ((skipped, words), rest): ((u32, u32), _) =
-                    postcard::take_from_bytes(message).expect("a message holds whole runs");
-                let run;
-                (run, message) = rest.split_at(words as usize * size_of::<Word>());
-                bucket += skipped as usize;
-                match buffer.would_wait(bucket, words as usize) {
-                    true => put_off.push((bucket, run)),
-                    false => buffer.append(bucket, run.as_chunks().0)?,
-                }
-            }
-            put_off.into_iter().try_for_each(|(bucket, run)| buffer.append(bucket, run.as_chunks().0))
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use thresh_dna::mix;
+    use thresh_exchange::Sink;
 
     use super::*;
+    use crate::staging::Staging;
     use crate::storage::RecordBuckets;
 
     /// The graph of a 16 Gb genome has some hundreds of thousands of buckets.

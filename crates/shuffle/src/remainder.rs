@@ -110,7 +110,7 @@ pub fn through_crew<const SHUFFLES: usize, const NUMBERS: usize>(
     stagings.finish(team, inboxes, sums)
 }
 
-/// Lends `produce` channels that lead into an exchange, and adds their bytes and its numbers to the sums of that.
+/// Lends `produce` channels that lead into an exchange, and adds their words and its numbers to the sums of that.
 fn posting<T, const SHUFFLES: usize, const NUMBERS: usize>(
     team: &Team,
     layouts: [BucketLayout; SHUFFLES],

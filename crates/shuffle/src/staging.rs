@@ -22,7 +22,7 @@ const MOST_SLOTS_FOR_ONE_THREAD: usize = 2 << 10;
 /// Those that it may hold back for one bucket.
 const SLOT_WORDS: usize = 256;
 /// The most words of a [short](StagingBuffer::append_short) record. Each slot is kept with room for so many.
-const SHORT_WORDS: usize = 9;
+pub(crate) const SHORT_WORDS: usize = 9;
 
 /// The way into some buckets, for any number of threads. It must be [finished](Self::finish).
 pub struct Staging {

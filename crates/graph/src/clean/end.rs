@@ -26,7 +26,7 @@ pub(super) const CYCLE: u8 = 1 << 7;
 
 /// The usual length of a record in words, beside its junction.
 pub(super) const RECORD_WORDS: usize = 2;
-/// The bits of its first word for the flags, the store, the number and the far table.
+/// The bits of its first word for the flags, the far table, the number and the store. The last seldom changes, and is then not sent.
 const ADDRESS_BITS: [u32; 4] = [5, 21, 17, 21];
 /// Those of its second for the k-mers, the G and C, and the balanced, rarer and total counts. If any number does not fit, that
 /// word is zero, and all of them follow the junction.
@@ -127,7 +127,7 @@ impl End {
         for (end, JunctionSide { junction, enters, palindrome }) in sides.into_iter().enumerate() {
             let flags = [(enters, ENTERS), (palindrome, PALINDROME), (counts.is_carried, CARRIED)];
             let flags = flags.into_iter().fold(bases[end], |all, (is_set, flag)| all | (u8::from(is_set) * flag));
-            let address = [flags.into(), first.store, first.number + end as u32, tables[end ^ 1]].map(u64::from);
+            let address = [flags.into(), tables[end ^ 1], first.number + end as u32, first.store].map(u64::from);
             let (kmers, gc_bases) = ((len + 1 - k) as u64, all_gc - gc_bases_in(junction.0));
             let path = [kmers, gc_bases, counts.balanced.into(), counts.rarer, counts.total];
             outbox.send_written(tables[end], |out| {
@@ -144,7 +144,7 @@ impl End {
     #[inline]
     pub fn take<const W: usize>(words: &mut &[Word], listed: &mut Vec<ListedEdge>) -> (Self, Kmer<W>) {
         let ([address, path], junction): ([u64; RECORD_WORDS], Kmer<W>) = Record::take(words);
-        let ([flags, store, number, far_table], [kmers, gc_bases, balanced, rarer, total]) = match path {
+        let ([flags, far_table, number, store], [kmers, gc_bases, balanced, rarer, total]) = match path {
             0 => Compact::take(words).0,
             _ => (fields::unpack(address, ADDRESS_BITS), fields::unpack(path, PATH_BITS)),
         };

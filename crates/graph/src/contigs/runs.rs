@@ -54,11 +54,7 @@ impl<'a> Run<'a> {
         let first = u32::try_from(source.first + bases.start).expect("a list has under 2^32 k-mers");
         let place = u64::from(source.list) << 32 | u64::from(first);
         ((place << 2 | source.kind as u64) << 8 | bases.len() as u64).write(out);
-        let mut at = bases.start;
-        while at < bases.end {
-            sequence.window(at as isize).write(out);
-            at += 32;
-        }
+        sequence.write_part(bases, out);
     }
 
     #[inline(always)]

@@ -4,6 +4,7 @@ use thresh_graph::{Sequence, UnitigEnd, UnitigId};
 use thresh_rules::pairs::{Connection, Depth, Position};
 use thresh_shuffle::{Bucket, Record, Word, counts_to_starts};
 
+use crate::bits::lowest;
 use crate::end_lists::EndLists;
 
 /// A number of an end lies so many bits up in its word.
@@ -31,7 +32,8 @@ impl<'a> Link<'a> {
         let second = source.number() << END_SHIFT | short(gap) << 9 | u64::from(depth.0) << 1;
         [first | short(offset), second | u64::from(window.is_some())].write(out);
         if let Some(window) = window {
-            out.extend((0..(gap.max(0) as usize).div_ceil(32)).map(|word| window(32 * word).to_le_bytes()));
+            let word = |at: i32| lowest(window(at as usize), 2 * (gap - at) as u32).to_le_bytes();
+            out.extend((0..gap).step_by(32).map(word));
         }
     }
 

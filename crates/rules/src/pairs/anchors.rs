@@ -200,6 +200,7 @@ impl Depth {
     }
 
     /// Whether chance would sooner give this depth to two copies than to one.
+    #[inline]
     pub(crate) fn is_nearer_to_two_copies(self) -> bool {
         self > Self::percent(140)
     }
