@@ -5,7 +5,6 @@
 
 use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
-use thresh_pool::Reservation;
 use thresh_rules::piles::Piling;
 use thresh_shuffle::{Record, RecordBuckets, Word, take_words};
 
@@ -13,8 +12,9 @@ use super::marks::Entry;
 
 const KEY_BYTES: usize = size_of::<u32>();
 const LEVELS_PER_WORD: usize = 16;
-const LEAST_SLOTS: usize = 1 << 12;
-/// The tables of all threads take at most one part in so many of the pool.
+/// The lowest byte of a key chooses its group.
+const GROUPS: usize = 1 << u8::BITS;
+/// The groups of all threads take at most one part in so many of the pool.
 const POOL_DIVISOR: usize = 4;
 /// All counts from this one on have the same level.
 const DEEPEST_COUNT: usize = 1 << 11;
@@ -90,14 +90,14 @@ impl<'a> List<'a> {
         })
     }
 
-    /// Visits the position, the key and the count of each mark.
+    /// Visits the key and the count of each mark.
     #[inline(always)]
-    fn for_each(self, mut visit: impl FnMut(usize, u32, u32)) {
+    fn for_each(self, mut visit: impl FnMut(u32, u32)) {
         let (keys, lengths) = self.1.split_at(KEY_BYTES * self.0.len);
-        let keys = keys.as_chunks().0.iter().map(|&key| u32::from_le_bytes(key)).enumerate();
+        let keys = keys.as_chunks().0.iter().map(|&key| u32::from_le_bytes(key));
         match self.0.is_counted {
-            true => keys.zip(lengths).for_each(|((at, key), &length)| visit(at, key, length.into())),
-            false => keys.for_each(|(at, key)| visit(at, key, 1)),
+            true => keys.zip(lengths).for_each(|(key, &length)| visit(key, length.into())),
+            false => keys.for_each(|key| visit(key, 1)),
         }
     }
 }
@@ -131,92 +131,83 @@ impl<'a> Record<'a> for Answer<'a> {
     }
 }
 
-/// One thread's hash table. If the marks of a bucket do not fit into it, they are counted in several passes.
+/// A hash table of a large job's bucket would be far larger than the cache. So the marks are first divided into
+/// *groups*, which are counted one by one. The lists then take their levels back in the same order.
 pub(super) struct Counter<'a> {
     team: &'a Team,
-    /// Each has a key and its count, which is zero if the slot is free.
-    slots: Vec<[u32; 2]>,
-    reservation: Option<Reservation>,
-    most_slots: usize,
-    /// Their number is a power of two. The low bits of a key say in which it is counted.
-    passes: u32,
+    /// If the groups would take more, they are filled in several passes.
+    most_bytes: usize,
+    /// The level of each count.
     levels: Vec<u8>,
 }
 
 impl<'a> Counter<'a> {
     pub fn new(team: &'a Team, piling: Piling) -> Self {
-        let most_slots = team.pool().limit() as usize / POOL_DIVISOR / team.threads() / size_of::<[u32; 2]>();
         let levels = (0..=DEEPEST_COUNT as u64).map(|count| piling.level(count)).collect();
-        Self { team, slots: vec![[0; 2]; LEAST_SLOTS], reservation: None, most_slots, passes: 1, levels }
+        Self { team, most_bytes: team.pool().limit() as usize / POOL_DIVISOR / team.threads(), levels }
     }
 
     /// Visits the answers to a bucket of lists. These still have the headers of the lists.
     pub fn answer(
-        &mut self,
+        &self,
         lists: &RecordBuckets,
         bucket: usize,
         mut visit: impl FnMut(Answer) -> Result<()>,
     ) -> Result<()> {
-        let _reserved = self.team.pool().reserve(2 * lists.words_in(bucket))?;
-        let (mut answers, mut pass) = (Vec::new(), 0);
-        while pass < self.passes {
-            self.slots.fill([0; 2]);
-            let mut room = self.slots.len() / 2;
-            lists.scan(bucket, |words| List::read_all(words).for_each(|list| self.add(list, pass, &mut room)))?;
-            if room == 0 {
-                self.make_room()?;
-                pass = 0;
-                continue;
+        let marks = lists.words_in(bucket) * size_of::<Word>() / KEY_BYTES * 9 / 8;
+        let passes = (KEY_BYTES * marks).div_ceil(self.most_bytes.max(1)).next_power_of_two().min(GROUPS);
+        let _reserved = self.team.pool().reserve(2 * marks + KEY_BYTES * marks / passes)?;
+        for pass in 0..passes {
+            let is_in_pass = |group: usize| group & (passes - 1) == pass;
+            let room = |group| if is_in_pass(group) { marks / GROUPS } else { 0 };
+            // Each mark is its key, with its count in place of the byte that has chosen its group.
+            let mut groups: [Vec<u32>; GROUPS] = std::array::from_fn(|group| Vec::with_capacity(room(group)));
+            // A bucket that spills changes its order, so it is read only once in each pass.
+            let (mut headers, mut chosen) = (Vec::<Word>::new(), Vec::with_capacity(marks));
+            let mut add = |list: List| {
+                list.0.write(&mut headers);
+                list.for_each(|key, count| {
+                    chosen.push(key as u8);
+                    if is_in_pass(key as usize) {
+                        let group = &mut groups[key as usize % GROUPS];
+                        prefetch(group.as_ptr_range().end.wrapping_byte_add(64));
+                        group.push(key & !0xff | count);
+                    }
+                });
+            };
+            lists.scan(bucket, |words| List::read_all(words).for_each(&mut add))?;
+            let (mut slots, mut levels) = (Vec::new(), Vec::new());
+            groups.iter_mut().for_each(|marks| self.replace_by_levels(marks, &mut slots));
+
+            let (mut unread, mut chosen) = (groups.each_ref().map(|group| group.iter()), &chosen[..]);
+            for header in Header::read_all(&headers) {
+                levels.clear();
+                levels.resize(header.len.div_ceil(LEVELS_PER_WORD), Word::default());
+                let (own, bytes) =
+                    (chosen.split_off(..header.len).expect("each mark has one"), levels.as_flattened_mut());
+                for (at, &group) in own.iter().enumerate() {
+                    let group = &mut unread[usize::from(group)];
+                    prefetch(group.as_slice().as_ptr().wrapping_byte_add(64));
+                    bytes[at / 2] |= group.next().map_or(0, |&level| level as u8) << (at % 2 * 4);
+                }
+                visit(Answer(header, &levels))?;
             }
-            answers.clear();
-            lists.scan(bucket, |words| List::read_all(words).for_each(|it| self.look_up(it, pass, &mut answers)))?;
-            Answer::read_all(&answers).try_for_each(&mut visit)?;
-            pass += 1;
         }
         Ok(())
     }
 
-    fn make_room(&mut self) -> Result<()> {
-        let slots = 2 * self.slots.len();
-        if slots > self.most_slots {
-            self.passes *= 2;
-        } else {
-            (self.slots, self.reservation) = (Vec::new(), None);
-            self.reservation = Some(self.team.pool().reserve(slots * size_of::<[u32; 2]>())?);
-            self.slots = vec![[0; 2]; slots];
+    /// Counts the marks of one group. Each of the `slots` has a key and its count, which is zero if it is free.
+    fn replace_by_levels(&self, marks: &mut [u32], slots: &mut Vec<[u32; 2]>) {
+        slots.clear();
+        slots.resize((marks.len() * 3 / 2).next_power_of_two(), [0; 2]);
+        for mark in &mut *marks {
+            let (key, at) = (*mark >> u8::BITS, place(slots, *mark >> u8::BITS));
+            slots[at] = [key, slots[at][1].saturating_add(*mark & 0xff)];
+            *mark = at as u32;
         }
-        Ok(())
-    }
-
-    /// Counts the marks of a list that belong to one pass, for as long as there is room for new ones.
-    fn add(&mut self, list: List, pass: u32, room: &mut usize) {
-        let (slots, mask, mut left) = (&mut self.slots[..], self.passes - 1, *room);
-        if left == 0 {
-            return;
+        for mark in marks {
+            *mark = self.levels[DEEPEST_COUNT.min(slots[*mark as usize][1] as usize)].into();
         }
-        list.for_each(|_, key, _| prefetch(&slots[home(slots, key)]));
-        list.for_each(|_, key, count| {
-            if key & mask == pass && left > 0 {
-                let slot = &mut slots[place(slots, key)];
-                left -= usize::from(slot[1] == 0);
-                *slot = [key, slot[1].saturating_add(count)];
-            }
-        });
-        *room = left;
-    }
-
-    /// Appends the answer for those marks.
-    fn look_up(&self, list: List, pass: u32, answers: &mut Vec<Word>) {
-        list.0.write(answers);
-        let (slots, mask, start) = (&self.slots[..], self.passes - 1, answers.len());
-        answers.resize(start + list.0.len.div_ceil(LEVELS_PER_WORD), Word::default());
-        let levels = answers[start..].as_flattened_mut();
-        list.for_each(|_, key, _| prefetch(&slots[home(slots, key)]));
-        list.for_each(|at, key, _| {
-            if key & mask == pass {
-                levels[at / 2] |= self.levels[DEEPEST_COUNT.min(slots[place(slots, key)][1] as usize)] << (at % 2 * 4);
-            }
-        });
     }
 }
 
@@ -254,19 +245,19 @@ mod tests {
         batches.iter_mut().step_by(2).for_each(|entries| entries.sort_unstable());
         batches.iter().flatten().for_each(|entry| *counts.entry(entry.key).or_default() += 1);
         Team::run_in_memory(1, 1, |team| {
-            for most_slots in [LEAST_SLOTS, usize::MAX] {
+            for most_bytes in [1, 30_000, usize::MAX] {
                 let (lists, mut words) = (RecordBuckets::new(1, team.pool()), Vec::new());
                 (0..).zip(&batches).for_each(|(at, entries)| write_list(0, at, entries, &mut words));
                 assert!((2..50).contains(&List::read_all(&words).filter(|list| list.0.is_counted).count()));
                 lists.append(0, &words).unwrap();
                 let mut levels = Vec::from_iter(batches.iter().map(|entries| vec![0; entries.len()]));
-                let mut counter = Counter { most_slots, ..Counter::new(team, piling) };
+                let counter = Counter { most_bytes, ..Counter::new(team, piling) };
                 let apply = |answer: Answer| {
                     answer.apply(&batches[answer.0.batch], &mut levels[answer.0.batch]);
                     Ok(())
                 };
                 counter.answer(&lists, 0, apply).unwrap();
-                assert_eq!(counter.passes > 1, most_slots == LEAST_SLOTS);
+                assert!(lists.words() * size_of::<Word>() > 4 * 30_000, "that limit takes several passes");
                 for (entries, levels) in batches.iter().zip(levels) {
                     assert!(entries.iter().all(|it| levels[it.number as usize] == piling.level(counts[&it.key])));
                 }

@@ -38,7 +38,7 @@ const PILE: Phase = Phase::named("pile");
 const LEAST_BUCKETS: u64 = 1 << (FINGERPRINT_BITS - 32);
 /// With more, each would get so few marks from a batch that the headers would count.
 const MOST_BUCKETS: u64 = 1024;
-/// The table for so many marks fits in a thread's cache.
+/// So many marks fit in a thread's cache.
 const MARKS_PER_BUCKET: u64 = 100_000;
 /// The reads of the piles of so many marks take at most about a megabyte.
 const MARKS_PER_PART: u64 = 200_000;
@@ -157,8 +157,8 @@ fn answer(
     let scanned = scanned.map_or(Ok(Vec::new()), |own| team.all_gather(own.to_vec()))?;
     let scanners =
         BTreeMap::from_iter((0..).zip(&scanned).flat_map(|(rank, own)| own.iter().map(move |it| (it, rank))));
-    let (buckets, new_counter) = (kept.lists.lock().keys().copied().collect(), || Counter::new(team, piling));
-    shuffle(team, of_batches, buckets, new_counter, |counter, bucket, outbox| {
+    let (buckets, counter) = (kept.lists.lock().keys().copied().collect(), Counter::new(team, piling));
+    let (_, answers) = all_to_all(team, of_batches, buckets, |bucket: usize, outbox| {
         let (lists, at) = kept.lists.lock()[&bucket].clone();
         counter.answer(lists.buckets(), at, |mut answer| {
             let sender = std::mem::replace(&mut answer.0.origin, bucket);
@@ -170,7 +170,8 @@ fn answer(
             lists.buckets().clear(at);
         }
         Ok(())
-    })
+    })?;
+    Ok(answers)
 }
 
 /// Gives the answers to each batch that has any, by its number.
@@ -217,23 +218,6 @@ fn send_to_piles(
         Ok([])
     })?;
     Ok(piled)
-}
-
-/// Like [`all_to_all`], but each thread has some tools, which it uses for all of its items.
-fn shuffle<T: Send>(
-    team: &Team,
-    layout: BucketLayout,
-    items: Vec<usize>,
-    new_tools: impl Fn() -> T + Sync,
-    produce: impl Fn(&mut T, usize, &mut Outbox) -> Result<()> + Sync,
-) -> Result<Inbox> {
-    let idle = Mutex::new(Vec::new());
-    let (_, inbox) = all_to_all(team, layout, items, |item, outbox| {
-        let used = idle.lock().pop();
-        let mut tools = used.unwrap_or_else(&new_tools);
-        produce(&mut tools, item, outbox).inspect(|()| idle.lock().push(tools))
-    })?;
-    Ok(inbox)
 }
 
 /// Sends the reads of a batch to the piles that they join, given the middle and the level of each of its marks.
