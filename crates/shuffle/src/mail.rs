@@ -6,7 +6,7 @@ use thresh_exchange::{Result, Sink, Sums, Team};
 
 use crate::{BucketLayout, Channel, Inbox, Stagings, fill};
 
-/// What some nodes have sent, in memory, with the sums of their bytes and their numbers.
+/// What some nodes have sent, in memory, with the sums of their words and their numbers.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Mail {
     /// Each with its receiver and its shuffle.
@@ -43,7 +43,7 @@ impl Mail {
 
     /// The [words](Inbox::team_words) of one of its shuffles.
     pub fn team_words(&self, shuffle: usize) -> u64 {
-        self.sums[shuffle].div_ceil(size_of::<crate::Word>() as u64)
+        self.sums[shuffle]
     }
 
     /// Gives that for each rank. All keep the sums.
