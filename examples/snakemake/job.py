@@ -13,6 +13,7 @@ import runs
 import stamps
 import verdicts
 from panel import REFUSED, Job, Panel, disowning, merged_samples, missing
+from program import THRESH
 from receipts import Origin, compressed
 from stamps import digest
 
@@ -38,7 +39,7 @@ def memory_mb(plan: str, most_mb: int) -> int:
 def plan(panel: Panel, sample: str, log: Path) -> None:
     limits = ["--nodes", "1", "--threads", str(panel.settings["threads"]), "--memory", "1000T"]
     job = panel.job("count", sample)
-    command = ["thresh", "plan", "--json", *limits, *panel.option("genome_size"), *job.reference, *job.inputs]
+    command = [THRESH, "plan", "--json", *limits, *panel.option("genome_size"), *job.reference, *job.inputs]
     with files.create(log) as messages:
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=messages, text=True, check=False)
     if done.returncode not in (0, REFUSAL):
@@ -56,7 +57,7 @@ def run_thresh(panel: Panel, job: Job, arguments: list[str], log: Path) -> str:
     except OSError as error:
         # thresh would go on with what an interrupted job has saved, which may be of reads that were replaced.
         return f"cannot read {error.filename}: {error.strerror}; restore it, or mend the sheet"
-    command = ["thresh", *arguments, "-o", str(job.folder), *job.options, "--force", "--run-id", json.dumps(origin)]
+    command = [THRESH, *arguments, "-o", str(job.folder), *job.options, "--force", "--run-id", json.dumps(origin)]
     with files.create(log) as messages:
         for _ in range(ATTEMPTS):
             if (code := subprocess.call(command, stderr=messages)) != INTERRUPTION:

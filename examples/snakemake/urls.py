@@ -5,6 +5,8 @@ import functools
 import os
 import subprocess
 
+from program import THRESH
+
 S3 = "s3://"
 INTERRUPTION = 75
 
@@ -46,4 +48,4 @@ def exists(file: str) -> bool:
 @functools.cache
 def ask(url: str) -> subprocess.CompletedProcess[str]:
     """A run looks at each file many times. Call `ask.cache_clear` to look again."""
-    return subprocess.run(["thresh", "stamp", url], capture_output=True, text=True, check=False)
+    return subprocess.run([THRESH, "stamp", url], capture_output=True, text=True, check=False)

@@ -147,8 +147,14 @@ class User:
 
 
 class Sequences(unittest.TestCase):
-    def test_a_run_succeeds_if_it_can_and_then_has_the_results_of_a_fresh_one(self):
-        for seed in range(*map(int, os.environ.get("SEEDS", "0-3").split("-"))):
-            user = User(seed)
-            with self.subTest(seed=seed, history=user.history), user.box.folder, user.fresh.folder:
-                user.act()
+    """Each seed is a test, so that they can run side by side."""
+
+    def succeeds_if_it_can_and_then_has_the_results_of_a_fresh_run(self, seed):
+        user = User(seed)
+        with self.subTest(seed=seed, history=user.history), user.box.folder, user.fresh.folder:
+            user.act()
+
+
+for number in range(*map(int, os.environ.get("SEEDS", "0-3").split("-"))):
+    test = functools.partialmethod(Sequences.succeeds_if_it_can_and_then_has_the_results_of_a_fresh_run, number)
+    setattr(Sequences, f"test_seed_{number}", test)

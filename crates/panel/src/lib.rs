@@ -44,6 +44,7 @@ pub use crate::merge::{Merged, merge};
 pub use crate::panel::Panel;
 pub use crate::reader::Saved;
 pub use crate::record::Record;
+pub use crate::sheet::lanes::Lanes;
 
 /// The reason why the input is of no use, in words for the user.
 pub type Refusal = String;

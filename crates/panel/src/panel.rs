@@ -10,7 +10,7 @@ use thresh_files::out::{KMER_RECORDS, MATRIX, RECEIPT, RUN, SAMPLE_NAMES, SPECTR
 use crate::Refusal;
 use crate::description::{Contents, Sample};
 use crate::reader::{self, Saved};
-use crate::sheet::{self, Entry};
+use crate::sheet::tables::{self, Entry};
 
 /// Says why a table has no threshold, and what to do.
 pub(crate) const IN_DOUBT: &str = "may be of an assembly or of reads, so its threshold is not known. If it is of reads, count \
@@ -36,8 +36,8 @@ impl Panel {
     /// Reads a sheet, and the description of each table and matrix in it. Without a `min_count`, each table has its own.
     pub fn read(sheet: &Path, min_count: Option<u64>, min_samples: usize) -> io::Result<Self> {
         let (mut inputs, mut names, mut tables) = (Vec::<Input>::new(), BTreeMap::new(), BTreeMap::new());
-        let (entries, list) = sheet::read(sheet).map_err(io::Error::other)?;
-        list.ensure_may_repeat(|| entries.iter().any(|entry| sheet::is_path(&entry.folder)))
+        let (entries, list) = tables::read(sheet).map_err(io::Error::other)?;
+        list.ensure_may_repeat(|| entries.iter().any(|entry| tables::is_path(&entry.folder)))
             .map_err(|error| io::Error::other(format!("{}: {error}", sheet.display())))?;
         for Entry { line, name, folder } in entries {
             let place = format!("{}, line {line} (`{name}`)", sheet.display());
@@ -46,7 +46,7 @@ impl Panel {
                 list.ensure_may_name(&Path::new(&folder).join(file)).map_err(|error| refusal(error.to_string()))?;
             }
             let saved = std::path::absolute(&folder).and_then(|it| Saved::at(&it)).map_err(|error| {
-                let may_be_header = inputs.is_empty() && !sheet::is_path(&folder);
+                let may_be_header = inputs.is_empty() && !tables::is_path(&folder);
                 let hint =
                     if may_be_header { ". If this is a header, call its columns `sample` and `table`" } else { "" };
                 io::Error::new(error.kind(), format!("{place}: {error}{hint}"))

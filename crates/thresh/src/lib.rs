@@ -167,6 +167,9 @@ enum Command {
     /// Print the size and the stamp of an input, or nothing if it is gone. By this the workflow follows reads at URLs
     #[command(hide = true)]
     Stamp { input: std::path::PathBuf },
+    /// Print the rows of the workflow's sheet as JSON
+    #[command(hide = true)]
+    Sheet { sheet: std::path::PathBuf },
     /// One of the nodes that `assemble` starts
     #[command(hide = true)]
     LaunchedNode(launch::local::ChildArgs),
@@ -257,7 +260,8 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         Command::Evaluate(args) => launch::run(args.into_job()?, log, hook),
         Command::Count(args) => launch::run(args.into_job()?, log, hook),
         Command::Matrix(args) => launch::run(args.into_job()?, log, hook),
-        Command::Stamp { input } => inputs::print_stamp(&input),
+        Command::Stamp { input } => commands::workflow::print_stamp(&input),
+        Command::Sheet { sheet } => commands::workflow::print_sheet(&sheet),
         Command::Dump(args) => commands::dump::run(&args),
         Command::LaunchedNode(args) => launch::local::run_child(&args, hook),
         Command::Check(args) => {

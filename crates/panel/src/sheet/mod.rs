@@ -1,176 +1,94 @@
-//! Reads the sheet of a panel, whose rows each have a name and a folder.
+//! Reads the sheets of a panel: that of its [`tables`], and the workflow's of its [`lanes`].
 //!
-//! It may have been saved by a spreadsheet: with commas or semicolons for its tabs, with quotes, in UTF-16, or with further
-//! columns. Each row is the header, a title above it, a comment or a sample. One that may be a sample is never passed over. The
-//! workflow reads its own sheet by the same rules.
+//! A sheet may have been saved by a spreadsheet: with commas or semicolons for its tabs, with quotes, in UTF-16, or with further
+//! columns. Each row is the header, a title above it, a comment or a sample. One that may be a sample is never passed over.
+//!
+//! An error about a sheet's text is the end of a sentence that begins with the name of the sheet.
+
+pub(crate) mod lanes;
+pub(crate) mod tables;
 
 use std::io::Read;
 use std::path::Path;
 
 use thresh_files::ListFile;
-use thresh_files::out::RUN;
 
 use crate::Refusal;
 
 /// A sheet of 100,000 samples is smaller. A larger file is something else, such as reads.
-const MOST_SHEET_BYTES: u64 = 16 << 20;
-const FORM: &str = "write a name, a tab and a folder on each line";
+const MOST_SHEET_BYTES: u64 = 50_000_000;
 /// A name with a comma is not quoted if the sheet has tabs or semicolons, so those come first.
 const DELIMITERS: [u8; 3] = *b"\t;,";
 const COMMENT: &str = "# ";
 /// This line is put after the last. Only a quote that is not closed keeps it from being a row.
 const END: &str = "end";
-/// The heading of the names has only these words, and that of the folders has one of those. The first word outranks the rest.
-const NAME_WORDS: &[&str] = &[
-    "sample",
-    "name",
-    "accession",
-    "id",
-    "genotype",
-    "line",
-    "cultivar",
-    "variety",
-    "taxa",
-    "taxon",
-    "individual",
-    "strain",
-];
-const FOLDER_WORDS: &[&str] = &["table", "folder", "path", "dir", "directory", "out"];
+const STRAY_QUOTE: &str = "a quote is not closed in this row; close it or remove it";
 
-/// The row of a sample, or of a matrix.
-#[derive(Debug, PartialEq)]
-pub(crate) struct Entry {
-    pub line: usize,
-    pub name: String,
-    pub folder: String,
-}
-
-pub(crate) fn read(sheet: &Path) -> Result<(Vec<Entry>, ListFile), Refusal> {
-    let (place, mut bytes) = (sheet.display(), Vec::new());
+fn bytes_of(sheet: &Path, remedy: &str) -> Result<(Vec<u8>, ListFile), Refusal> {
+    let mut bytes = Vec::new();
     let list = thresh_reads::open_file(sheet)
         .and_then(|file| Ok((ListFile::of(&file)?, thresh_reads::StreamFile::new(file)?)))
         .and_then(|(list, text)| text.take(MOST_SHEET_BYTES + 1).read_to_end(&mut bytes).map(|_| list))
-        .map_err(|error| format!("cannot read {place}: {error}; check the path"))?;
-    Ok((entries(&bytes, is_path).map_err(|flaw| format!("{place}{flaw}"))?, list))
+        .map_err(|error| format!("cannot read {}: {error}; {remedy}", sheet.display()))?;
+    Ok((bytes, list))
 }
 
-/// Whether a cell names a table, or a place for one. A slash does not show that, since dates and notes have them too.
-pub(crate) fn is_path(cell: &str) -> bool {
-    let path = Path::new(cell);
-    path.parent().is_some_and(|parent| parent.is_dir() || path.join(RUN).exists())
-}
-
-/// An error is the end of a sentence that begins with the name of the sheet.
-fn entries(bytes: &[u8], is_path: fn(&str) -> bool) -> Result<Vec<Entry>, String> {
-    let text = text_of(bytes)? + "\n" + END;
-    let sheets = DELIMITERS.map(|delimiter| Sheet::parse(&text, delimiter, is_path));
-    let sheet = sheets.iter().rev().max_by_key(|it| it.fitness()).expect("there are delimiters");
-    let width = sheet.header().map_or(usize::MAX, |header| header.cells.len());
-    let is_two_rows = |row: &Row| row.spans_lines && row.cells.iter().skip(width).any(|cell| is_path(cell));
-    if let Some(row) = sheet.rows.iter().find(|row| row.has_stray_quote || is_two_rows(row)) {
-        return Err(row.flaw("a quote is not closed in this row; close it or remove it"));
+/// Also says whether its encoding had to be guessed.
+fn text_of(bytes: &[u8]) -> Result<(String, bool), String> {
+    let (mut text, _, is_guessed) = encoding_rs::UTF_8.decode(bytes);
+    if bytes.len() as u64 > MOST_SHEET_BYTES || text.contains('\0') {
+        return Err(format!(" is not text, or has over {} MB; save the sheet as CSV", MOST_SHEET_BYTES / 1_000_000));
     }
-    let columns = sheet.header().map_or(Ok([0, 1]), Row::columns)?;
-    let entries: Result<Vec<_>, _> =
-        sheet.rows.iter().filter_map(|row| sheet.entry(row, columns).transpose()).collect();
-    Some(entries?).filter(|it| !it.is_empty()).ok_or_else(|| format!(" lists no samples; {FORM}"))
-}
-
-fn text_of(bytes: &[u8]) -> Result<String, String> {
-    if bytes.len() as u64 > MOST_SHEET_BYTES {
-        return Err(format!(" has over {} MiB, and so is no sheet; {FORM}", MOST_SHEET_BYTES >> 20));
+    if is_guessed {
+        let mut detector = chardetng::EncodingDetector::new();
+        detector.feed(bytes, true);
+        text = detector.guess(None, false).decode(bytes).0;
     }
-    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
-    if is_malformed || text.contains('\0') {
-        return Err(" is not text in UTF-8; save it as that, with tabs or commas".to_owned());
-    }
-    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
+    Ok((text.replace("\r\n", "\n").replace('\r', "\n"), is_guessed))
 }
 
-/// The rows that are not blank, as one delimiter gives them.
-struct Sheet {
-    rows: Vec<Row>,
-    header: Option<usize>,
-    is_path: fn(&str) -> bool,
-}
-
-impl Sheet {
-    fn parse(text: &str, delimiter: u8, is_path: fn(&str) -> bool) -> Self {
-        // Two ditto marks make a well-formed cell of the rows between them. Unlike a note of several lines, that names tables, or
-        // has a row's delimiters and a quote that stands alone between two of them.
-        let parting = ['\n', delimiter.into()];
-        let holds_rows = |cell: &str, width: usize| {
-            let parts = || cell.split(parting).map(str::trim);
-            let has_lone_quote = parts().next() == Some("") || cell.trim_end_matches(' ').ends_with(parting[1]);
-            parting.iter().all(|&it| cell.contains(it))
-                && (parts().any(is_path) || has_lone_quote && cell.split(parting[1]).count() >= width)
+/// The rows that are not blank, as one delimiter gives them. `is_path` tells the cells that name a sample's data.
+fn rows_of(text: &str, delimiter: u8, is_path: fn(&str) -> bool) -> Vec<Row> {
+    let text = without_spaces_before_quotes(text, delimiter.into()) + "\n" + END;
+    // Two ditto marks make a well-formed cell of the rows between them. Unlike a note of several lines, that names tables, or
+    // has a row's delimiters and a quote that stands alone between two of them.
+    let parting = ['\n', delimiter.into()];
+    let holds_rows = |cell: &str, width: usize| {
+        let parts = || cell.split(parting).map(str::trim);
+        let has_lone_quote = parts().next() == Some("") || cell.trim_end_matches(' ').ends_with(parting[1]);
+        parting.iter().all(|&it| cell.contains(it))
+            && (parts().any(is_path) || has_lone_quote && cell.split(parting[1]).count() >= width)
+    };
+    let mut builder = csv::ReaderBuilder::new();
+    let mut reader = builder.has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes());
+    let (mut record, mut rows) = (csv::StringRecord::new(), Vec::new());
+    while reader.read_record(&mut record).expect("any text is CSV") {
+        // The position of a record is that of the empty lines before it.
+        let position = record.position().expect("it has been read");
+        let rest = &text[position.byte() as usize..];
+        let empty_lines = rest.bytes().take_while(|&it| it == b'\n').count();
+        let is_last = reader.position().byte() == text.len() as u64;
+        // If a cell has lost its closing quote, it ends at one that opens a cell of the next row.
+        let raw = &rest[..(reader.position().byte() - position.byte()) as usize];
+        let is_torn = |cell: &str| cell.contains('\n') && !raw.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
+        let row = Row {
+            line: position.line() as usize + empty_lines,
+            cells: record.iter().map(|cell| cell.trim().to_owned()).collect(),
+            is_comment: rest[empty_lines..].starts_with(COMMENT),
+            spans_lines: record.as_slice().contains('\n'),
+            has_stray_quote: is_last || record.iter().any(|cell| holds_rows(cell, record.len()) || is_torn(cell)),
         };
-        let mut builder = csv::ReaderBuilder::new();
-        let mut reader = builder.has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes());
-        let (mut record, mut rows) = (csv::StringRecord::new(), Vec::new());
-        while reader.read_record(&mut record).expect("any text is CSV") {
-            // The position of a record is that of the empty lines before it.
-            let position = record.position().expect("it has been read");
-            let rest = &text[position.byte() as usize..];
-            let empty_lines = rest.bytes().take_while(|&it| it == b'\n').count();
-            let is_last = reader.position().byte() == text.len() as u64;
-            // If a cell has lost its closing quote, it ends at one that opens a cell of the next row.
-            let raw = &rest[..(reader.position().byte() - position.byte()) as usize];
-            let is_torn =
-                |cell: &str| cell.contains('\n') && !raw.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
-            let row = Row {
-                line: position.line() as usize + empty_lines,
-                cells: record.iter().map(|cell| cell.trim().to_owned()).collect(),
-                is_comment: rest[empty_lines..].starts_with(COMMENT),
-                spans_lines: record.as_slice().contains('\n'),
-                has_stray_quote: is_last || record.iter().any(|cell| holds_rows(cell, record.len()) || is_torn(cell)),
-            };
-            if row.filled().next().is_some() && &rest[empty_lines..] != END {
-                rows.push(row);
-            }
+        if row.filled().next().is_some() && &rest[empty_lines..] != END {
+            rows.push(row);
         }
-        let header = rows.iter().position(|row| row.is_header(is_path));
-        Self { rows, header, is_path }
     }
+    rows
+}
 
-    fn header(&self) -> Option<&Row> {
-        self.header.map(|at| &self.rows[at])
-    }
-
-    /// It is greatest for the delimiter that the sheet was written with.
-    fn fitness(&self) -> [bool; 3] {
-        let split = || self.rows.iter().filter(|row| !row.is_comment && row.cells.len() > 1);
-        let has_path = split().flat_map(Row::filled).any(|(_, cell)| (self.is_path)(cell));
-        [has_path, self.header.is_some(), split().next().is_some()]
-    }
-
-    /// Gives `None` for a header, a title or a comment. Sorting a sheet may have put samples above its header.
-    fn entry(&self, row: &Row, columns: [usize; 2]) -> Result<Option<Entry>, String> {
-        let [name, folder] = columns.map(|column| row.cells.get(column).map_or("", String::as_str));
-        let is_whole = !name.is_empty() && !folder.is_empty();
-        if row.is_comment {
-            let is_unclear = is_whole && !columns.contains(&0) && (self.is_path)(folder);
-            let flaw = "this may be a comment or a sample; remove the line, or the `# ` at its start";
-            return if is_unclear { Err(row.flaw(flaw)) } else { Ok(None) };
-        }
-        let is_title = |header: &Row| row.line < header.line && !is_whole && !(self.is_path)(folder);
-        if self.header().is_some_and(|header| header.cells == row.cells || is_title(header)) {
-            return Ok(None);
-        }
-        if !is_whole {
-            return Err(row.flaw(&format!("a name or a folder is missing; {FORM}")));
-        }
-        // R writes the numbers of the rows before them, and no heading above those.
-        let is_shifted =
-            |header: &Row| row.cells.len() > header.cells.len() && (self.is_path)(&row.cells[columns[1] + 1]);
-        if self.header().is_some_and(is_shifted) {
-            return Err(row.flaw("there are more cells than the header has; give each column a heading"));
-        }
-        if name.contains(char::is_control) {
-            return Err(row.flaw("the name has a tab or another control character; remove that"));
-        }
-        Ok(Some(Entry { line: row.line, name: name.to_owned(), folder: folder.to_owned() }))
-    }
+/// A quote opens a cell after spaces too, as people type it.
+fn without_spaces_before_quotes(text: &str, delimiter: char) -> String {
+    let pieces = text.split_inclusive([delimiter, '\n']);
+    pieces.map(|piece| Some(piece.trim_start_matches(' ')).filter(|it| it.starts_with('"')).unwrap_or(piece)).collect()
 }
 
 struct Row {
@@ -192,52 +110,9 @@ impl Row {
         self.cells.iter().map(String::as_str).enumerate().filter(|(_, cell)| !cell.is_empty())
     }
 
-    fn headings_of_names(&self) -> impl Iterator<Item = (usize, &str)> {
-        self.filled().filter(|(_, cell)| words(cell).iter().all(|word| NAME_WORDS.contains(&word.as_str())))
-    }
-
-    /// A sample whose folder is mistyped must not be taken for a header, even if it is called `sample`.
-    fn is_header(&self, is_path: fn(&str) -> bool) -> bool {
-        let is_folder = |(column, cell): (usize, &str)| match column {
-            1 => cell.contains('/') || is_path(cell),
-            _ => cell.contains('/') && is_path(cell),
-        };
-        let has_headings = self.filled().count() > 1 && self.headings_of_names().next().is_some();
-        !self.is_comment && has_headings && !self.filled().any(is_folder)
-    }
-
-    /// The columns of the names and of the folders that this header gives.
-    fn columns(&self) -> Result<[usize; 2], String> {
-        let names = self.best(self.headings_of_names(), NAME_WORDS[0])?.expect("a header has such a heading");
-        let others = || self.filled().filter(|&(column, _)| column != names);
-        let fitting = others().filter(|(_, cell)| words(cell).iter().any(|word| FOLDER_WORDS.contains(&word.as_str())));
-        let (first_other, _) = others().next().expect("a header has two headings");
-        Ok([names, self.best(fitting, FOLDER_WORDS[0])?.unwrap_or(first_other)])
-    }
-
-    /// Picks the heading that is this word, or else the one that has it, or else the only one.
-    fn best<'a>(&self, headings: impl Iterator<Item = (usize, &'a str)>, word: &str) -> Result<Option<usize>, String> {
-        let rank = |cell: &str| [!cell.eq_ignore_ascii_case(word), !words(cell).iter().any(|it| it == word)];
-        let mut headings = Vec::from_iter(headings);
-        headings.sort_by_key(|(_, cell)| rank(cell));
-        match headings[..] {
-            [(_, first), (_, second), ..] if rank(first) == rank(second) => Err(self.flaw(&format!(
-                "the columns `{first}` and `{second}` may each be meant; call only the right one `{word}`"
-            ))),
-            _ => Ok(headings.first().map(|&(column, _)| column)),
-        }
+    /// Refuses a comment that has a sample's cells, if a note in a first column that is not among these may be what begins with `# `.
+    fn ensure_only_comment(&self, has_sample: bool, columns: &[usize]) -> Result<(), String> {
+        let flaw = "this may be a comment or a sample; remove the line, or the `# ` at its start";
+        if has_sample && !columns.contains(&0) { Err(self.flaw(flaw)) } else { Ok(()) }
     }
 }
-
-/// The words of a heading, in the singular. `#SampleID` gives `sample`.
-fn words(heading: &str) -> Vec<String> {
-    let stem = |word: &str| {
-        let word = word.trim_end_matches('s');
-        let stem = ["id", "name"].iter().find_map(|ending| word.strip_suffix(ending));
-        stem.filter(|stem| NAME_WORDS.contains(stem)).unwrap_or(word).to_owned()
-    };
-    heading.trim_start_matches('#').to_lowercase().split([' ', '_', '-', '.']).map(stem).collect()
-}
-
-#[cfg(test)]
-mod tests;

@@ -19,6 +19,7 @@ const FILES: &[(&str, &[u8])] = carried! {
     "snakemake/job.py",
     "snakemake/panel.py",
     "snakemake/profiles/default/config.yaml",
+    "snakemake/program.py",
     "snakemake/receipts.py",
     "snakemake/runs.py",
     "snakemake/sheet.py",

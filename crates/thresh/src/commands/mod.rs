@@ -4,3 +4,4 @@ pub mod dump;
 pub mod example;
 pub mod plan;
 pub mod reference;
+pub mod workflow;

@@ -4,14 +4,14 @@ mod stray_assembly;
 pub mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Likeness, Pairing, SourceKind};
 
-use thresh_reads::{Input, InputError, Lane, Object, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
+use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
 use thresh_rules::warning::{Code, Warning};
 
 use crate::args::lanes::{identity, may_be_by_name, possible_mates};
@@ -302,15 +302,6 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
 /// Whether there is known to be no such file. One that cannot be looked at may well be there.
 pub fn is_gone(path: &Path) -> bool {
     thresh_reads::look_at(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
-}
-
-/// Does the work of `thresh stamp`.
-pub fn print_stamp(path: &Path) -> Result<()> {
-    match Stamp::of(path).and_then(|stamp| Ok((Object::open(path)?.size(), stamp))) {
-        Ok((size, Stamp(stamp))) => Ok(writeln!(std::io::stdout(), "{size} {stamp}")?),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        Err(error) => Err(InputError::unreadable(path, error).into()),
-    }
 }
 
 /// Refuses a job that names nothing to read.
