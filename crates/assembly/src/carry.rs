@@ -1,7 +1,7 @@
 //! Carries the unitigs of one round into the next, or what the piles spell into the only one.
 //!
 //! They are packed into batches like reads, which the next round scatters along with the reads. Those that are not
-//! carried stay as they are, with all that was set aside, until their k-mers are [written](thresh_rules::alternates). A part of
+//! carried stay as they are, with all that was set aside, until their k-mers are [written](thresh_rules::alternates). A portion of
 //! the round's checkpoint has a batch, a list of kept unitigs, and the length of the batch.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use thresh_graph::{KeptList, KmerChecksum, Sequence};
 use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::Carrying;
 
-use crate::checkpoint::{Checkpoint, Parts, Slot};
+use crate::checkpoint::{Checkpoint, Portions, Slot};
 use crate::context::Context;
 use crate::contigs::{Assembly, Statistics};
 use crate::piles::Piles;
@@ -24,14 +24,14 @@ pub(crate) struct Carried {
     pub contigs: Option<CarriedContigs>,
     /// The checksum of the k-mers that are kept of all rounds so far.
     pub kmers: KmerChecksum,
-    /// The checkpoint with its whole parts.
+    /// The checkpoint with its whole portions.
     saved: Option<Arc<Checkpoint>>,
 }
 
 /// Contigs in batches, which are numbered from 0 over the whole team.
 pub(crate) struct CarriedContigs {
     pub batches: usize,
-    /// Each part is a batch.
+    /// Each portion is a batch.
     pub saved: Checkpoint,
 }
 
@@ -39,7 +39,7 @@ impl Carried {
     fn of(saved: Checkpoint) -> Self {
         let ((statistics, kmers, batches), saved) = (saved.summary(), Arc::new(saved));
         let whole = saved.clone();
-        let read = Box::new(move |part| Ok(split(&(whole.read)(part)?)[0].to_vec()));
+        let read = Box::new(move |portion| Ok(split(&(whole.read)(portion)?)[0].to_vec()));
         let contigs = Checkpoint { summary: Vec::new(), share: saved.share.clone(), read, ..*saved };
         Self { statistics, contigs: Some(CarriedContigs { batches, saved: contigs }), kmers, saved: Some(saved) }
     }
@@ -49,7 +49,7 @@ impl Carried {
         let Some(saved) = self.saved.as_ref().filter(|_| !self.statistics.rounds.is_empty()) else {
             return Ok(Vec::new());
         };
-        team.map(saved.share.clone(), |part| KeptList::of_part(team, split(&(saved.read)(part)?)[1]))
+        team.map(saved.share.clone(), |portion| KeptList::of_portion(team, split(&(saved.read)(portion)?)[1]))
     }
 }
 
@@ -60,24 +60,25 @@ pub(crate) fn save(context: &Context, assembly: Assembly, next_k: usize, slot: S
     let left_behind = graph.left_behind(team, carrying)?;
     let kept = Vec::from_iter(left_behind.iter().chain(&graph.kept));
     let own: KmerChecksum = team.map(kept.clone(), KeptList::checksum)?.into_iter().sum();
-    let part = |index: usize| {
+    let portion = |index: usize| {
         let mut builder = BatchBuilder::default();
         if let Some(chunk) = graph.chunks().get(index) {
             let push = |contig: Sequence| builder.push_packed(contig.packed(), 0..contig.len());
             chunk.read()?.carried_on(carrying).for_each(push);
         }
-        Ok(part_of(&builder.finish(false), &kept[index].to_part()?))
+        Ok(portion_of(&builder.finish(false), &kept[index].to_portion()?))
     };
     let (checksums, counts): (Vec<KmerChecksum>, Vec<usize>) = team.all_gather((own, kept.len()))?.into_iter().unzip();
     let summary = (statistics, checksums.into_iter().sum::<KmerChecksum>(), counts.iter().sum::<usize>());
-    slot.save_parts(&summary, Parts::in_a_row(team, &counts), part).map(Carried::of)
+    slot.save_portions(&summary, Portions::in_a_row(team, &counts), portion).map(Carried::of)
 }
 
 /// Saves what the piles spell. The whole team must call this.
 pub(crate) fn save_piles(team: &Team, piles: Piles, slot: Slot) -> Result<Carried> {
-    let part = |bucket| Ok(part_of(&piles.spell(bucket)?, &[]));
+    let portion = |bucket| Ok(portion_of(&piles.spell(bucket)?, &[]));
     let summary = (Statistics::default(), KmerChecksum::default(), piles.buckets() * team.size());
-    slot.save_parts(&summary, Parts::in_a_row(team, &vec![piles.buckets(); team.size()]), part).map(Carried::of)
+    slot.save_portions(&summary, Portions::in_a_row(team, &vec![piles.buckets(); team.size()]), portion)
+        .map(Carried::of)
 }
 
 /// Takes up what [`save`] or [`save_piles`] saved.
@@ -85,12 +86,12 @@ pub(crate) fn load(_: &Team, checkpoint: Checkpoint) -> Result<Option<Carried>> 
     Ok(Some(Carried::of(checkpoint)))
 }
 
-fn part_of(batch: &Batch, kept: &[u8]) -> Vec<u8> {
+fn portion_of(batch: &Batch, kept: &[u8]) -> Vec<u8> {
     [batch.bytes(), kept, &(batch.bytes().len() as u64).to_le_bytes()].concat()
 }
 
-/// The batch and the kept unitigs that a saved part has.
-fn split(part: &[u8]) -> [&[u8]; 2] {
-    let (both, len) = part.split_last_chunk().expect("a part ends with a length");
+/// The batch and the kept unitigs that a saved portion has.
+fn split(portion: &[u8]) -> [&[u8]; 2] {
+    let (both, len) = portion.split_last_chunk().expect("a portion ends with a length");
     both.split_at(u64::from_le_bytes(*len) as usize).into()
 }

@@ -1,8 +1,8 @@
 //! What a saved output of a stage looks like.
 //!
-//! A checkpoint has a small *summary*, which every node gets, and any number of *parts*, which are strings of bytes
+//! A checkpoint has a small *summary*, which every node gets, and any number of *portions*, which are strings of bytes
 //! spread over the team. The team that reads a checkpoint may be of another size than the team that wrote it, so a
-//! node must not expect to get back the parts that it saved. Each part is given to exactly one node.
+//! node must not expect to get back the portions that it saved. Each portion is given to exactly one node.
 
 use std::io;
 use std::ops::Range;
@@ -20,17 +20,17 @@ pub enum Role {
     Supplement,
 }
 
-/// The parts that one node contributes to a checkpoint.
+/// The portions that one node contributes to a checkpoint.
 #[derive(Clone, Debug)]
-pub enum Parts {
+pub enum Portions {
     /// So many, whose numbers do not matter.
     Unnumbered(usize),
     /// Those with these numbers, which no other node uses.
     Numbered(Range<usize>),
 }
 
-impl Parts {
-    /// The numbers of the parts, which differ from those of all other nodes.
+impl Portions {
+    /// The numbers of the portions, which differ from those of all other nodes.
     pub fn numbers(self, team: &Team) -> Vec<usize> {
         match self {
             Self::Unnumbered(count) => (team.rank()..).step_by(team.size()).take(count).collect(),
@@ -38,7 +38,7 @@ impl Parts {
         }
     }
 
-    /// Numbers the parts of all nodes from 0 without a gap, given how many each has.
+    /// Numbers the portions of all nodes from 0 without a gap, given how many each has.
     pub(crate) fn in_a_row(team: &Team, counts: &[usize]) -> Self {
         let first = counts[..team.rank()].iter().sum();
         Self::Numbered(first..first + counts[team.rank()])
@@ -52,14 +52,14 @@ pub trait Checkpoints: Sync {
 
     /// Saves a checkpoint. It survives the loss of any one node once its copies have arrived, which they do behind the next
     /// steps. Those of a replacement that makes others needless have a [high urgency](thresh_exchange::Urgency::High).
-    /// This node contributes some `parts`, whose bytes `part` gives. All nodes give the same summary.
+    /// This node contributes some `portions`, whose bytes `portion` gives. All nodes give the same summary.
     fn save(
         &self,
         key: u64,
         role: Role,
         summary: Vec<u8>,
-        parts: Parts,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+        portions: Portions,
+        portion: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Checkpoint>;
 
     /// Saves a checkpoint that has only a summary, which takes no step. It is small, so as a replacement it deletes nothing, and is kept for the whole job.
@@ -69,13 +69,13 @@ pub trait Checkpoints: Sync {
 /// One node's view of a checkpoint that the team holds in full.
 pub struct Checkpoint {
     /// Tells apart the checkpoints that different teams have saved under one key. They hold the same data, but cut
-    /// into different parts.
+    /// into different portions.
     pub version: u64,
     /// The encoded summary.
     pub summary: Vec<u8>,
-    /// The numbers of the parts that this node is to read.
+    /// The numbers of the portions that this node is to read.
     pub share: Vec<usize>,
-    /// Reads a part of this node's share, given its number.
+    /// Reads a portion of this node's share, given its number.
     pub read: Box<dyn Fn(usize) -> io::Result<Vec<u8>> + Send + Sync>,
 }
 
@@ -103,24 +103,24 @@ impl Slot<'_> {
         self.checkpoints.find(self.key, self.role)
     }
 
-    /// Saves a summary, and this node's `parts` parts. The whole team must call this.
+    /// Saves a summary, and this node's `portions` portions. The whole team must call this.
     pub fn save(
         self,
         summary: &impl Serialize,
-        parts: usize,
-        part: impl Fn(usize) -> Result<Vec<u8>> + Sync,
+        portions: usize,
+        portion: impl Fn(usize) -> Result<Vec<u8>> + Sync,
     ) -> Result<Checkpoint> {
-        self.save_parts(summary, Parts::Unnumbered(parts), part)
+        self.save_portions(summary, Portions::Unnumbered(portions), portion)
     }
 
-    /// The same for parts whose numbers may matter.
-    pub fn save_parts(
+    /// The same for portions whose numbers may matter.
+    pub fn save_portions(
         self,
         summary: &impl Serialize,
-        parts: Parts,
-        part: impl Fn(usize) -> Result<Vec<u8>> + Sync,
+        portions: Portions,
+        portion: impl Fn(usize) -> Result<Vec<u8>> + Sync,
     ) -> Result<Checkpoint> {
-        self.checkpoints.save(self.key, self.role, encode(summary), parts, &part)
+        self.checkpoints.save(self.key, self.role, encode(summary), portions, &portion)
     }
 }
 

@@ -120,7 +120,7 @@ pub struct Statistics {
 pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
     let (summary, graph) =
         ((assembly.rules, assembly.kmers, &assembly.surveyed, &assembly.statistics), &assembly.graph);
-    slot.save(&summary, graph.parts(), |index| Ok(graph.part(index)?))?;
+    slot.save(&summary, graph.portions(), |index| Ok(graph.portion(index)?))?;
     Ok(assembly)
 }
 

@@ -71,7 +71,7 @@ use thresh_rules::warning::Code;
 use thresh_rules::{Checked, RoundSpec};
 
 use crate::carry::Carried;
-pub use crate::checkpoint::{Checkpoint, Checkpoints, Parts, Role, Slot, digest, save_value};
+pub use crate::checkpoint::{Checkpoint, Checkpoints, Portions, Role, Slot, digest, save_value};
 pub use crate::context::hifi_choice::are_hifi;
 pub use crate::context::roles::{RoleReads, SplitReads};
 pub use crate::context::{Context, Node, Tuning};

@@ -108,7 +108,8 @@ fn run_with<const W: usize>(
     let counts = CountedTable { table: &table, plan: table.plan(), counted: &counted };
     if cleans && bridges.is_none() && context.tuning.is_under_churn {
         let (found, _) = thresh_graph::find_bridges::<W>(team, &table.fragments(), &rules, &counts)?;
-        bridges = Some(of_bridges.save(&(counted.rules, &counted.tally), found.parts(), |index| found.part(index))?);
+        bridges =
+            Some(of_bridges.save(&(counted.rules, &counted.tally), found.portions(), |index| found.portion(index))?);
     }
     let walks = cleans && bridges.is_none();
     let linked = thresh_graph::link::<W>(
@@ -125,13 +126,13 @@ fn run_with<const W: usize>(
         tables.regrouped.clear();
     }
     if let Some(Checkpoint { share, read, .. }) = bridges {
-        unitigs.add_parts(team, share.len(), |index| read(share[index]))?;
+        unitigs.add_portions(team, share.len(), |index| read(share[index]))?;
     }
     let joined = Joined { rules, tally: counted.tally.clone(), join_rounds };
     if cleans {
         context.enter(k, Phase::CLEAN);
         if context.node.spans_hosts {
-            slot.save(&joined, unitigs.parts(), |index| unitigs.part(index))?;
+            slot.save(&joined, unitigs.portions(), |index| unitigs.portion(index))?;
         }
     }
     let (assembly, [found, expected]) = finish::<W>(context, unitigs, &joined, used, carried)?;

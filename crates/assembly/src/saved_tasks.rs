@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use thresh_exchange::Result;
 use thresh_shuffle::{BucketLayout, Record, Word, all_to_all};
 
-use crate::checkpoint::{Checkpoint, Parts, Role, Slot, digest};
+use crate::checkpoint::{Checkpoint, Portions, Role, Slot, digest};
 use crate::context::Context;
 
 /// Pieces that are being restored wait in at most so many buckets on each node.
@@ -24,7 +24,7 @@ const MOST_BUCKETS: usize = 64;
 pub struct SavedTasks<'a> {
     context: &'a Context<'a>,
     key: u64,
-    /// Each supplement, with the task of each of its parts.
+    /// Each supplement, with the task of each of its portions.
     supplements: Vec<(Checkpoint, Vec<usize>)>,
     /// The first supplement that has each task.
     places: BTreeMap<usize, usize>,
@@ -72,9 +72,9 @@ impl<'a> SavedTasks<'a> {
         piece: impl Fn(usize) -> Result<Vec<Word>> + Sync,
     ) -> Result<()> {
         let (own, all) =
-            (Parts::in_a_row(self.context.team, &Vec::from_iter(tasks.iter().map(Vec::len))), tasks.concat());
+            (Portions::in_a_row(self.context.team, &Vec::from_iter(tasks.iter().map(Vec::len))), tasks.concat());
         if !all.is_empty() {
-            self.add(self.next_slot().save_parts(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);
+            self.add(self.next_slot().save_portions(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);
         }
         Ok(())
     }
@@ -90,13 +90,13 @@ impl<'a> SavedTasks<'a> {
         for (rank, tasks) in team.all_gather(wanted.to_vec())?.into_iter().enumerate() {
             takers.extend(tasks.into_iter().enumerate().map(|(at, task)| (task, (rank, at))));
         }
-        let mut parts = Vec::new();
+        let mut portions = Vec::new();
         for (place, (supplement, tasks)) in self.supplements.iter().enumerate() {
-            let own = supplement.share.iter().filter(|&&part| self.places[&tasks[part]] == place);
-            parts.extend(own.filter_map(|&part| Some((supplement, part, *takers.get(&tasks[part])?))));
+            let own = supplement.share.iter().filter(|&&portion| self.places[&tasks[portion]] == place);
+            portions.extend(own.filter_map(|&portion| Some((supplement, portion, *takers.get(&tasks[portion])?))));
         }
-        let (_, inbox) = all_to_all(team, layout, parts, |(supplement, part, (rank, at)), outbox| {
-            let piece = (supplement.read)(part)?;
+        let (_, inbox) = all_to_all(team, layout, portions, |(supplement, portion, (rank, at)), outbox| {
+            let piece = (supplement.read)(portion)?;
             outbox.send(layout.bucket_id(rank, at % MOST_BUCKETS), &(at as u64, piece.as_chunks().0))
         })?;
         let take_all =

@@ -193,7 +193,7 @@ pub fn save(
     let part = |index: usize| Ok(parts[index].read()?.to_vec());
     context
         .checkpoints
-        .save(key, Role::Supplement, summary, thresh_assembly::Parts::Unnumbered(parts.len()), &part)
+        .save(key, Role::Supplement, summary, thresh_assembly::Portions::Unnumbered(parts.len()), &part)
         .map(Ok)
 }
 

@@ -26,7 +26,7 @@ use crate::piece::{HAS_ALLELES, Piece};
 use crate::sequence::Sequence;
 use crate::sorted::{Chunk, SortedSequences, StoredChunk};
 
-/// A saved part of the graph's own unitigs ends with this byte, after their k.
+/// A saved portion of the graph's own unitigs ends with this byte, after their k.
 const IN_GRAPH: u8 = 0;
 
 /// One node's share of a graph of unitigs. No k-mer is in the graph twice.
@@ -126,7 +126,7 @@ impl UnitigGraph {
         Self { unitigs: self.unitigs.clone(), kept: Vec::new() }
     }
 
-    /// Rebuilds a graph from all its [saved parts](Self::part). Each node reads any share of those, which
+    /// Rebuilds a graph from all its [saved portions](Self::portion). Each node reads any share of those, which
     /// it numbers from 0 to `count`. The unitigs get the same ids as before, even if the team is of another size.
     pub fn restore(
         team: &Team,
@@ -134,27 +134,27 @@ impl UnitigGraph {
         count: usize,
         read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
     ) -> Result<Self> {
-        let parts = team.map((0..count).collect(), |index| {
+        let portions = team.map((0..count).collect(), |index| {
             let bytes = read(index)?;
-            Ok((bytes.last() == Some(&IN_GRAPH), KeptList::of_part(team, &bytes)?))
+            Ok((bytes.last() == Some(&IN_GRAPH), KeptList::of_portion(team, &bytes)?))
         })?;
-        let (unitigs, kept): (Vec<_>, Vec<_>) = parts.into_iter().partition(|&(is_in_graph, _)| is_in_graph);
+        let (unitigs, kept): (Vec<_>, Vec<_>) = portions.into_iter().partition(|&(is_in_graph, _)| is_in_graph);
         let sources = Vec::from_iter(unitigs.iter().map(|(_, list)| Source::List(&list.records)));
         let layout = BucketLayout::for_words(team, total(team, sources.iter().map(|source| source.words()).sum())?);
         let graph = with_width!(k, W => Self::new::<W>(team, k, layout, sources))?;
         Ok(Self { kept: kept.into_iter().map(|(_, list)| list).collect(), ..graph })
     }
 
-    /// The number of parts in which this node saves its share.
-    pub fn parts(&self) -> usize {
+    /// The number of portions in which this node saves its share.
+    pub fn portions(&self) -> usize {
         self.chunks().len() + self.kept.len()
     }
 
     /// Encodes one of them.
-    pub fn part(&self, index: usize) -> io::Result<Vec<u8>> {
+    pub fn portion(&self, index: usize) -> io::Result<Vec<u8>> {
         match index.checked_sub(self.chunks().len()) {
             None => Ok([&self.chunks()[index].read()?.to_bytes()[..], &[self.k() as u8, IN_GRAPH]].concat()),
-            Some(list) => self.kept[list].to_part(),
+            Some(list) => self.kept[list].to_portion(),
         }
     }
 
@@ -238,6 +238,6 @@ pub(crate) fn survey(
     add: impl Fn(&mut DepthSurvey, usize) -> Result<()> + Sync,
 ) -> Result<Later<DepthSurvey>> {
     let empty = || DepthSurvey::new(copy_tenths);
-    let parts = team.for_each(buckets, empty, add)?;
-    Ok(team.reduce_later(parts.into_iter().fold(empty(), DepthSurvey::merge), DepthSurvey::merge))
+    let portions = team.for_each(buckets, empty, add)?;
+    Ok(team.reduce_later(portions.into_iter().fold(empty(), DepthSurvey::merge), DepthSurvey::merge))
 }

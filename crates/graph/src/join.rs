@@ -40,7 +40,7 @@ pub fn link<'a, const W: usize>(
     begin(team, k, shards, words, rescue, true)
 }
 
-/// Only walks from the dead ends, and gives the bridges. Their saved parts can be [added](Unitigs::add_parts) to unitigs that
+/// Only walks from the dead ends, and gives the bridges. Their saved portions can be [added](Unitigs::add_portions) to unitigs that
 /// were linked without `rescue`. That takes more steps than doing both at once, but another team can do the second half.
 pub fn find_bridges<'a, const W: usize>(
     team: &Team,
@@ -110,23 +110,23 @@ impl Unitigs<'_> {
         Ok(Self { k, whole: Vec::new(), made, team_words, rescued: KmerChecksum::default() })
     }
 
-    /// The number of parts in which this node saves its share.
-    pub fn parts(&self) -> usize {
+    /// The number of portions in which this node saves its share.
+    pub fn portions(&self) -> usize {
         self.made.count()
     }
 
     /// Encodes one of them. Each begins with a checksum, and those add up to that of the rescued k-mers.
-    pub fn part(&self, index: usize) -> Result<Vec<u8>> {
+    pub fn portion(&self, index: usize) -> Result<Vec<u8>> {
         let (rescued, mut words) = (if index == 0 { self.rescued } else { KmerChecksum::default() }, Vec::new());
         [rescued.kmers, rescued.checksum].write(&mut words);
         self.made.scan(index, |records| words.extend_from_slice(records))?;
-        for list in self.whole.iter().skip(index).step_by(self.parts()) {
+        for list in self.whole.iter().skip(index).step_by(self.portions()) {
             list.copy_to(&mut words)?;
         }
         Ok(words.into_flattened())
     }
 
-    /// Takes up all saved parts. Each node reads any share of those, which it numbers from 0 to `count`.
+    /// Takes up all saved portions. Each node reads any share of those, which it numbers from 0 to `count`.
     pub fn restore(
         team: &Team,
         k: usize,
@@ -135,12 +135,12 @@ impl Unitigs<'_> {
     ) -> Result<Self> {
         let (made, rescued) = (RecordBuckets::new(count, team.pool()), KmerChecksum::default());
         let mut unitigs = Self { k, whole: Vec::new(), made, team_words: 0, rescued };
-        unitigs.add_parts(team, count, read)?;
+        unitigs.add_portions(team, count, read)?;
         Ok(Self { team_words: total(team, unitigs.made.words())?, ..unitigs })
     }
 
-    /// Adds this node's share of some saved parts.
-    pub fn add_parts(
+    /// Adds this node's share of some saved portions.
+    pub fn add_portions(
         &mut self,
         team: &Team,
         count: usize,

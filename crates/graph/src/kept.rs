@@ -26,14 +26,14 @@ impl KeptList {
         Ok(Self { k, kmers, records: RecordList::with_priority(records, Priority::Low, team.pool())? })
     }
 
-    /// Takes the bytes of any [part](crate::UnitigGraph::part) of a graph, which are its records and then their k.
-    pub fn of_part(team: &Team, bytes: &[u8]) -> Result<Self> {
+    /// Takes the bytes of any [portion](crate::UnitigGraph::portion) of a graph, which are its records and then their k.
+    pub fn of_portion(team: &Team, bytes: &[u8]) -> Result<Self> {
         let (records, tail) = bytes.as_chunks();
         Self::new(team, tail[0].into(), records.to_vec())
     }
 
     /// Gives such bytes.
-    pub fn to_part(&self) -> io::Result<Vec<u8>> {
+    pub fn to_portion(&self) -> io::Result<Vec<u8>> {
         Ok([self.records.read()?.as_flattened(), &[self.k as u8]].concat())
     }
 

@@ -16,8 +16,8 @@ use crate::Watcher;
 use crate::lists::Lists;
 use crate::records::{Stored, Tag, join};
 
-/// A part of a checkpoint has so many lists.
-const LISTS_IN_PART: usize = 8;
+/// A portion of a checkpoint has so many lists.
+const LISTS_IN_PORTION: usize = 8;
 /// The reads of one home take about so many words.
 const HOME_WORDS: u64 = 64 << 10;
 /// A node has at least so many homes, so that its threads can share a small job.
@@ -126,30 +126,30 @@ impl Reads {
         Ok(Self { lists, summary: ReadsSummary { ids, reads, words, checksum } })
     }
 
-    /// The number of the parts in which this node saves them.
-    pub fn parts(&self) -> usize {
-        self.lists.len().div_ceil(LISTS_IN_PART)
+    /// The number of the portions in which this node saves them.
+    pub fn portions(&self) -> usize {
+        self.lists.len().div_ceil(LISTS_IN_PORTION)
     }
 
     /// The bytes of one of those.
-    pub fn part(&self, number: usize) -> Result<Vec<u8>> {
+    pub fn portion(&self, number: usize) -> Result<Vec<u8>> {
         let mut words = Vec::new();
-        for list in self.lists[number * LISTS_IN_PART..].iter().take(LISTS_IN_PART) {
+        for list in self.lists[number * LISTS_IN_PORTION..].iter().take(LISTS_IN_PORTION) {
             (&list.read()?[..]).write(&mut words);
         }
         Ok(words.into_flattened())
     }
 
-    /// Reads back so many saved parts on this node. Gives `None` unless the team then has the reads of the `summary`.
+    /// Reads back so many saved portions on this node. Gives `None` unless the team then has the reads of the `summary`.
     pub fn restore(
         team: &Team,
         summary: ReadsSummary,
-        parts: usize,
+        portions: usize,
         read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
     ) -> Result<Option<Self>> {
-        let lists = team.map((0..parts).collect(), |part| {
+        let lists = team.map((0..portions).collect(), |portion| {
             let list = |words: &[Word]| RecordList::new(words.to_vec(), team.pool());
-            Ok(<&[Word]>::read_all(read(part)?.as_chunks().0).map(list).collect::<io::Result<Vec<_>>>()?)
+            Ok(<&[Word]>::read_all(read(portion)?.as_chunks().0).map(list).collect::<io::Result<Vec<_>>>()?)
         })?;
         let reads = Self::new(team, lists.into_iter().flatten().collect(), summary.ids)?;
         Ok((reads.summary == summary).then_some(reads))

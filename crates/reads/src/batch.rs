@@ -39,7 +39,7 @@ impl Batch {
     pub fn decode(bytes: Bytes) -> Result<Self, CorruptBatch> {
         match layout::verified_version(&bytes) {
             None => Err(CorruptBatch::Checksum),
-            Some(layout::VERSION) if Fields::split(&bytes).is_some_and(|parts| tables_fit(&parts)) => {
+            Some(layout::VERSION) if Fields::split(&bytes).is_some_and(|fields| tables_fit(&fields)) => {
                 Ok(Self { bytes, tails: Arc::default() })
             }
             Some(layout::VERSION) => Err(CorruptBatch::Structure),
@@ -47,9 +47,9 @@ impl Batch {
         }
     }
 
-    pub(crate) fn from_parts(parts: &Fields) -> Self {
-        debug_assert!(tables_fit(parts));
-        Self { bytes: parts.join().into(), tails: Arc::default() }
+    pub(crate) fn from_fields(fields: &Fields) -> Self {
+        debug_assert!(tables_fit(fields));
+        Self { bytes: fields.join().into(), tails: Arc::default() }
     }
 
     /// Returns a view of the batch in which some reads are shorter. It shares the bytes, so [`Self::bytes`] and
@@ -62,7 +62,7 @@ impl Batch {
 
     /// Returns such a view in which the reads with these numbers are empty, and the others are as in this one.
     pub fn with_emptied(&self, is_emptied: impl Fn(usize) -> bool) -> Self {
-        let reads = PackedReads::new(&self.parts(), &[]).zip(self.packed_reads()).enumerate();
+        let reads = PackedReads::new(&self.fields(), &[]).zip(self.packed_reads()).enumerate();
         let tails = reads.map(|(number, (whole, kept))| match is_emptied(number) {
             true => whole.span(),
             false => kept.span().end..whole.span().end,
@@ -73,9 +73,9 @@ impl Batch {
     /// Returns the same reads as single reads. A batch of pairs is copied for that, and must not be a view.
     pub fn unpaired(self) -> Self {
         assert!(self.tails.is_empty(), "reads are unpaired before they are trimmed");
-        let parts = self.parts();
-        let packed = &parts.packed[..parts.packed.len() - Stretches::PADDING];
-        if parts.paired { Self::from_parts(&Fields { paired: false, packed, ..parts }) } else { self }
+        let fields = self.fields();
+        let packed = &fields.packed[..fields.packed.len() - Stretches::PADDING];
+        if fields.paired { Self::from_fields(&Fields { paired: false, packed, ..fields }) } else { self }
     }
 
     /// Returns the encoded batch, as it is saved and sent.
@@ -90,41 +90,41 @@ impl Batch {
 
     /// Whether this is the last batch of its source.
     pub fn is_last(&self) -> bool {
-        self.parts().last
+        self.fields().last
     }
 
     /// Counts the batch's reads, pairs and letters. This takes a few nanoseconds for each read.
     pub fn summary(&self) -> Summary {
-        let parts = self.parts();
-        let bases = parts.bases - self.tails.iter().map(|tail| tail.end - tail.start).sum::<u32>();
+        let fields = self.fields();
+        let bases = fields.bases - self.tails.iter().map(|tail| tail.end - tail.start).sum::<u32>();
         let mut summary =
-            SummaryBuilder::new(parts.reads, if parts.paired { parts.reads / 2 } else { 0 }, bases.into());
-        for_each_stretch(&parts, &self.tails, |span| summary.add_stretch(span.end - span.start));
+            SummaryBuilder::new(fields.reads, if fields.paired { fields.reads / 2 } else { 0 }, bases.into());
+        for_each_stretch(&fields, &self.tails, |span| summary.add_stretch(span.end - span.start));
         summary.finish()
     }
 
     /// Returns the runs of ACGT that remain when the reads are split at other letters. None is empty. `spans` is used
     /// as storage, and its previous content is dropped.
     pub fn stretches<'a>(&'a self, spans: &'a mut Vec<Range<u32>>) -> Stretches<'a> {
-        let parts = self.parts();
+        let fields = self.fields();
         spans.clear();
-        for_each_stretch(&parts, &self.tails, |span| spans.push(span));
-        Stretches { packed: parts.packed, spans }
+        for_each_stretch(&fields, &self.tails, |span| spans.push(span));
+        Stretches { packed: fields.packed, spans }
     }
 
     /// Whether the batch holds pairs.
     pub fn is_paired(&self) -> bool {
-        self.parts().paired
+        self.fields().paired
     }
 
     /// The number of reads. A pair counts as two.
     pub fn read_count(&self) -> u64 {
-        self.parts().reads
+        self.fields().reads
     }
 
     /// Returns every read in place, in order. Empty reads and reads of only N are included.
     pub fn packed_reads(&self) -> PackedReads<'_> {
-        PackedReads::new(&self.parts(), &self.tails)
+        PackedReads::new(&self.fields(), &self.tails)
     }
 
     /// Returns every pair in place, in order. A batch of single reads has none.
@@ -138,42 +138,42 @@ impl Batch {
         self.packed_reads().map(|read| read.letters())
     }
 
-    fn parts(&self) -> Fields<'_> {
+    fn fields(&self) -> Fields<'_> {
         Fields::split(&self.bytes).expect("a batch is well-formed")
     }
 }
 
 impl fmt::Debug for Batch {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Fields { reads, bases, last, .. } = self.parts();
+        let Fields { reads, bases, last, .. } = self.fields();
         write!(out, "Batch({:016x}, {reads} reads, {bases} bases, last: {last})", self.digest())
     }
 }
 
 /// Returns whether the reads' lengths add up to the number of bases, all runs of unknown letters lie within them, and
 /// every low-quality tail belongs to a read.
-fn tables_fit(parts: &Fields) -> bool {
-    let (mut runs, mut gaps) = (Entries(parts.runs), Entries(parts.gaps));
+fn tables_fit(fields: &Fields) -> bool {
+    let (mut runs, mut gaps) = (Entries(fields.runs), Entries(fields.gaps));
     let totals = runs.try_fold((0u64, 0u64), |(reads, bases), [length, repeats]| {
         Some((reads.checked_add(repeats)?, bases.checked_add(length.checked_mul(repeats)?)?))
     });
     let gaps_end =
         gaps.try_fold(0u64, |end, [distance, length]| end.checked_add(distance + length).filter(|_| length > 0));
-    let mut low_quality = Entries(parts.low_quality);
+    let mut low_quality = Entries(fields.low_quality);
     let reads_to_last_tail = low_quality.try_fold(0u64, |reads, [skipped, length]| {
         reads.checked_add(skipped + 1).filter(|_| (1..=SCORES_SEARCHED as u64).contains(&length))
     });
     (runs.0.is_empty() && gaps.0.is_empty() && low_quality.0.is_empty())
-        && reads_to_last_tail.is_some_and(|reads| reads <= parts.reads)
-        && totals == Some((parts.reads, parts.bases.into()))
-        && (!parts.paired || parts.reads.is_multiple_of(2))
-        && parts.reads >> layout::NUMBER_BITS == 0
-        && gaps_end.is_some_and(|end| end <= parts.bases.into())
+        && reads_to_last_tail.is_some_and(|reads| reads <= fields.reads)
+        && totals == Some((fields.reads, fields.bases.into()))
+        && (!fields.paired || fields.reads.is_multiple_of(2))
+        && fields.reads >> layout::NUMBER_BITS == 0
+        && gaps_end.is_some_and(|end| end <= fields.bases.into())
 }
 
 /// Visits each run of ACGT, by merging the boundaries between reads with the runs of other letters (gaps). A gap may
 /// span several reads. Whatever lies in `tails` is left out.
-fn for_each_stretch(parts: &Fields, mut tails: &[Range<u32>], mut visit: impl FnMut(Range<u32>)) {
+fn for_each_stretch(fields: &Fields, mut tails: &[Range<u32>], mut visit: impl FnMut(Range<u32>)) {
     let mut visit = |span: Range<u32>| {
         while tails.first().is_some_and(|tail| tail.end <= span.start) {
             tails = &tails[1..];
@@ -183,11 +183,11 @@ fn for_each_stretch(parts: &Fields, mut tails: &[Range<u32>], mut visit: impl Fn
             visit(span.start..end);
         }
     };
-    let mut gaps = Gaps::new(parts.gaps);
+    let mut gaps = Gaps::new(fields.gaps);
     let mut next_gap = || gaps.next().unwrap_or(u32::MAX..u32::MAX);
     let mut gap = next_gap();
     let (mut start, mut read_end) = (0, 0);
-    for [length, repeats] in Entries(parts.runs).filter(|&[length, _]| length > 0) {
+    for [length, repeats] in Entries(fields.runs).filter(|&[length, _]| length > 0) {
         for _ in 0..repeats {
             read_end += length as u32;
             while gap.start < read_end {

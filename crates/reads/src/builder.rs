@@ -156,7 +156,7 @@ impl BatchBuilder {
         let packed = &bytemuck::cast_slice(&self.words)[..self.bases.div_ceil(4)];
         let (bases, reads) = (self.bases as u32, self.reads);
         let (runs, gaps, low_quality) = (&self.runs, &self.gaps, &self.low_quality);
-        let batch = Batch::from_parts(&Fields { last, paired, bases, reads, packed, runs, gaps, low_quality });
+        let batch = Batch::from_fields(&Fields { last, paired, bases, reads, packed, runs, gaps, low_quality });
         self.clear();
         batch
     }

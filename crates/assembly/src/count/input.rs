@@ -53,11 +53,12 @@ impl<'a> Input<'a> {
     ) -> Result<()> {
         let (context, first) = (self.context, self.context.reads.batches);
         if let Some(CarriedContigs { saved: carried, .. }) = self.carried {
-            let parts: Vec<usize> = carried.share.iter().copied().filter(|part| is_wanted(first + part)).collect();
-            context.progress.expect(parts.len());
-            context.team.for_each(parts.len(), &new_state, |state, index| {
-                let batch = Batch::decode((carried.read)(parts[index])?.into()).map_err(io::Error::other)?;
-                visit(state, first + parts[index], &batch, Origin::Carried)?;
+            let portions: Vec<usize> =
+                carried.share.iter().copied().filter(|portion| is_wanted(first + portion)).collect();
+            context.progress.expect(portions.len());
+            context.team.for_each(portions.len(), &new_state, |state, index| {
+                let batch = Batch::decode((carried.read)(portions[index])?.into()).map_err(io::Error::other)?;
+                visit(state, first + portions[index], &batch, Origin::Carried)?;
                 context.progress.advance();
                 Ok(())
             })?;

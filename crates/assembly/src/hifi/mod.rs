@@ -117,7 +117,7 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
     let scan = |visit: &(dyn Fn(usize, &_) -> _ + Sync)| {
         context.scan_reads(|_| true, || (), |(), number, batch| visit(number, batch)).map(drop)
     };
-    let graph = UnitigGraph::restore(team, HEADER_K, 0, |_| unreachable!("it has no parts"))?;
+    let graph = UnitigGraph::restore(team, HEADER_K, 0, |_| unreachable!("it has no portions"))?;
     let Spelt { sequences, figures, is_ploidy_doubtful } =
         thresh_hifi::spell(team, context.options, tiles, scan, context)?;
     let used = HifiUse::new([summary.ids, summary.reads, graph_reads], &spectrum, &figures, is_ploidy_doubtful);
@@ -145,7 +145,7 @@ struct Saved(thresh_hifi::ReadsSummary, Spectrum);
 
 fn save(corrected: Corrected, slot: Slot) -> Result<Corrected> {
     if let Corrected { reads: Ok(reads), spectrum } = &corrected {
-        slot.save(&Saved(reads.summary, spectrum.clone()), reads.parts(), |number| reads.part(number))?;
+        slot.save(&Saved(reads.summary, spectrum.clone()), reads.portions(), |number| reads.portion(number))?;
     }
     Ok(corrected)
 }

@@ -43,16 +43,16 @@ impl PassStore for PassCheckpoints<'_> {
         &self,
         passes: Passes,
         open: u64,
-        parts: usize,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+        portions: usize,
+        portion: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<()> {
-        self.slot(passes).save(&open, parts, part).map(drop)
+        self.slot(passes).save(&open, portions, portion).map(drop)
     }
 
     fn find(&self, passes: Passes) -> Result<Option<SavedPasses>> {
         Ok(self.slot(passes).find()?.map(|found| SavedPasses {
             open: found.summary(),
-            parts: found.share.len(),
+            portions: found.share.len(),
             read: Box::new(move |index| (found.read)(found.share[index])),
         }))
     }

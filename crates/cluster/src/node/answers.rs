@@ -128,10 +128,10 @@ impl Node {
                 .await
                 .map_or_else(|error| context.blame_own_disk(None, &error), |()| Response::Done),
             Request::Copier { job, request } => self.copier.answer(job, request).await,
-            Request::Copy { key, version, part, body } => {
+            Request::Copy { key, version, portion, body } => {
                 let limit = context.job_update.borrow().view.disk_timeout();
                 caller
-                    .show_work(context.incoming_copies.take(&context.scheduler, limit, (key, version), (part, body)))
+                    .show_work(context.incoming_copies.take(&context.scheduler, limit, (key, version), (portion, body)))
                     .await
             }
             Request::Steal { id, plea } => {

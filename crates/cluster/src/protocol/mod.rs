@@ -123,8 +123,8 @@ pub(crate) enum Request {
     IsServing { job: u64 },
     /// To any node: send these bytes back.
     Echo(Bytes),
-    /// To a fellow member: keep a further copy of a part of a checkpoint.
-    Copy { key: u64, version: u64, part: u64, body: Bytes },
+    /// To a fellow member: keep a further copy of a portion of a checkpoint.
+    Copy { key: u64, version: u64, portion: u64, body: Bytes },
     /// To any node: sync the replicas that it has been sent.
     Sync {
         /// If it is given, only a member of that team may answer. A later process of its node may have lost what it was sent.

@@ -34,7 +34,7 @@ fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
             }
         }
         assert_linked_ends_overlap(team, &graph);
-        (0..graph.parts()).map(|index| graph.part(index).unwrap()).collect::<Vec<_>>()
+        (0..graph.portions()).map(|index| graph.portion(index).unwrap()).collect::<Vec<_>>()
     });
 
     // A team of another size gives the same ids to a graph that it restores.

@@ -62,9 +62,9 @@ impl Evidence<'_> {
         index: &LazyIndex,
         saved: SavedPasses,
     ) -> Result<Changes> {
-        let (setting, SavedPasses { open: ends, parts, read }) = (self.setting, saved);
+        let (setting, SavedPasses { open: ends, portions, read }) = (self.setting, saved);
         let layout = setting.graph.ids().layout(team, PROBES_PER_END * ends);
-        let (_, inbox) = all_to_all(team, layout, (0..parts).collect(), |part, outbox| {
+        let (_, inbox) = all_to_all(team, layout, (0..portions).collect(), |part, outbox| {
             send_to_owners(setting, read(part)?.as_chunks().0, outbox)
                 .map(|sent| setting.totals.restored_ends.went_in(sent))
         })?;

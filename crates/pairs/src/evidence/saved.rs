@@ -1,6 +1,6 @@
 //! Saves the evidence after the first pass of extension and after the last, or under churn after each, so that another team can go on from there.
 //!
-//! Each time it saves only the ends that have changed, with one part for each bucket. The first pass changes nearly all
+//! Each time it saves only the ends that have changed, with one portion for each bucket. The first pass changes nearly all
 //! ends, and the later ones only a few.
 
 use std::io;
@@ -48,16 +48,16 @@ pub trait PassStore {
         true
     }
 
-    /// Saves some passes, before the last of which so many ends were `open`. This node has `parts` parts, whose bytes `part` gives.
+    /// Saves some passes, before the last of which so many ends were `open`. This node has `portions` portions, whose bytes `portion` gives.
     fn save(
         &self,
         passes: Passes,
         open: u64,
-        parts: usize,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+        portions: usize,
+        portion: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<()>;
 
-    /// Gives some passes if the team holds all of them. Each part is given to exactly one node.
+    /// Gives some passes if the team holds all of them. Each portion is given to exactly one node.
     fn find(&self, passes: Passes) -> Result<Option<SavedPasses>>;
 }
 
@@ -65,8 +65,8 @@ pub trait PassStore {
 pub struct SavedPasses {
     /// See [`PassStore::save`].
     pub open: u64,
-    /// The number of parts in this node's share.
-    pub parts: usize,
+    /// The number of portions in this node's share.
+    pub portions: usize,
     /// Reads one of those, which are numbered from 0.
     pub read: Box<dyn Fn(usize) -> io::Result<Vec<u8>> + Send + Sync>,
 }
@@ -90,11 +90,11 @@ impl Evidence<'_> {
     }
 
     /// Takes in what some saved passes have changed. It must be as it was before them.
-    pub fn restore(&mut self, team: &Team, SavedPasses { parts, read, .. }: SavedPasses) -> Result<Changes> {
+    pub fn restore(&mut self, team: &Team, SavedPasses { portions, read, .. }: SavedPasses) -> Result<Changes> {
         let (setting, total) = (self.setting, &self.setting.totals.restored_ends);
         let layout = BucketLayout::with_buckets(team, self.buckets.len());
-        let (_, inbox) = all_to_all(team, layout, (0..parts).collect(), |part, outbox| {
-            let bytes = read(part)?;
+        let (_, inbox) = all_to_all(team, layout, (0..portions).collect(), |portion, outbox| {
+            let bytes = read(portion)?;
             total.went_in(Saved::read_all(bytes.as_chunks().0).count());
             Saved::read_all(bytes.as_chunks().0).try_for_each(|saved| setting.send(outbox, saved.0.unitig(), &saved))
         })?;

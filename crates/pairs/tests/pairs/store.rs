@@ -9,13 +9,13 @@ use thresh_pairs::{PassStore, SavedPasses};
 /// The passes that any team has saved.
 #[derive(Default)]
 pub struct Passes {
-    saved: Mutex<BTreeMap<usize, (u64, Parts)>>,
+    saved: Mutex<BTreeMap<usize, (u64, Portions)>>,
     pub is_under_churn: bool,
     /// The k-mers that the latest team has added to the index.
     pub indexed_kmers: Mutex<u64>,
 }
 
-type Parts = Vec<Vec<u8>>;
+type Portions = Vec<Vec<u8>>;
 
 impl Passes {
     pub fn count(&self) -> usize {
@@ -24,12 +24,12 @@ impl Passes {
 
     /// The words of each, sorted, so that it does not matter which team has saved them.
     pub fn contents(&self) -> BTreeMap<usize, (u64, Vec<[u8; 8]>)> {
-        let sorted = |parts: &Parts| {
-            let mut words = parts.concat().as_chunks().0.to_vec();
+        let sorted = |portions: &Portions| {
+            let mut words = portions.concat().as_chunks().0.to_vec();
             words.sort_unstable();
             words
         };
-        self.saved.lock().iter().map(|(&number, (open, parts))| (number, (*open, sorted(parts)))).collect()
+        self.saved.lock().iter().map(|(&number, (open, portions))| (number, (*open, sorted(portions)))).collect()
     }
 
     /// Leaves them as a team would that was interrupted after so many.
@@ -51,19 +51,19 @@ impl PassStore for Store<'_> {
         &self,
         passes: thresh_pairs::Passes,
         open: u64,
-        parts: usize,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+        portions: usize,
+        portion: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<()> {
-        let parts = (0..parts).map(part).collect::<Result<Vec<_>>>()?;
-        self.1.saved.lock().entry(passes.number()).or_insert((open, Vec::new())).1.extend(parts);
+        let portions = (0..portions).map(portion).collect::<Result<Vec<_>>>()?;
+        self.1.saved.lock().entry(passes.number()).or_insert((open, Vec::new())).1.extend(portions);
         Ok(())
     }
 
     fn find(&self, passes: thresh_pairs::Passes) -> Result<Option<SavedPasses>> {
         let Self(team, Passes { saved, .. }) = self;
-        Ok(saved.lock().get(&passes.number()).map(|&(open, ref parts)| {
-            let share: Vec<_> = parts.iter().skip(team.rank()).step_by(team.size()).cloned().collect();
-            SavedPasses { open, parts: share.len(), read: Box::new(move |part| Ok(share[part].clone())) }
+        Ok(saved.lock().get(&passes.number()).map(|&(open, ref portions)| {
+            let share: Vec<_> = portions.iter().skip(team.rank()).step_by(team.size()).cloned().collect();
+            SavedPasses { open, portions: share.len(), read: Box::new(move |portion| Ok(share[portion].clone())) }
         }))
     }
 }

@@ -1,4 +1,4 @@
-//! Sends the copies of a checkpoint's parts, new ones or lost ones, while the team goes on with its work.
+//! Sends the copies of a checkpoint's portions, new ones or lost ones, while the team goes on with its work.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,13 +15,13 @@ use super::survey::KeyAndVersion;
 use crate::protocol::{Request, Response};
 use crate::store::replicator::{Replicator, at_once_in_background};
 
-/// A part that is copied at [`Leisure`] waits at most so long for that, at its sender and again at its receiver.
+/// A portion that is copied at [`Leisure`] waits at most so long for that, at its sender and again at its receiver.
 const LONGEST_DELAY: Duration = Duration::from_millis(100);
 
 /// A file, the team that is interrupted if it cannot be written, and that team's leisure if the copies are to wait for that.
 type Target = Arc<(Arc<Writer>, Interrupter, Option<Leisure>)>;
 
-/// A copy is given by the rank that is to get it, the number of its part, and its record.
+/// A copy is given by the rank that is to get it, the number of its portion, and its record.
 pub(super) type Copy = (usize, u64, Record);
 
 /// The files into which a node takes such copies. Its program makes and deletes them, so a late copy leaves nothing behind.
@@ -56,7 +56,7 @@ impl IncomingCopies {
         scheduler: &Arc<dyn Scheduler>,
         limit: Duration,
         id: KeyAndVersion,
-        (part, body): (u64, Bytes),
+        (portion, body): (u64, Bytes),
     ) -> Response {
         let mut files = self.0.subscribe();
         let opened = async { files.wait_for(|all| all.contains_key(&id)).await.ok()?[&id].clone() };
@@ -68,7 +68,7 @@ impl IncomingCopies {
         };
         await_leisure(target.2.clone()).await;
         let writer = target.0.clone();
-        match scheduler.offload(move || writer.append(part, &body)).await {
+        match scheduler.offload(move || writer.append(portion, &body)).await {
             Ok(_) => Response::Done,
             Err(error) => {
                 target.1.interrupt(Interrupted::Local(error.to_string()));
@@ -93,13 +93,13 @@ pub(super) async fn send(
     (leisure, windows): (Option<Leisure>, usize),
 ) -> Result<()> {
     let (largest, replicator) = (copies.iter().map(|(.., record)| record.length).max().unwrap_or(0), &replicator);
-    let send = |(peer, part, record): Copy| {
+    let send = |(peer, portion, record): Copy| {
         let (node, length) = (replicator.members[peer], record.length as usize);
         let (scheduler, leisure) = (&scheduler, leisure.clone());
         async move {
             await_leisure(leisure).await;
             let body = scheduler.offload(move || record.read());
-            let request = Request::Copy { key, version, part, body: body.await?.into() };
+            let request = Request::Copy { key, version, portion, body: body.await?.into() };
             loop {
                 match replicator.call(node, &request).await {
                     Ok(Response::Underway) => {}

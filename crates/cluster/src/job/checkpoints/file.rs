@@ -1,8 +1,8 @@
-//! The files in which a node keeps its parts of a checkpoint.
+//! The files in which a node keeps its portions of a checkpoint.
 //!
 //! A file is written once, by one process in one epoch. It is a series of records, each with a header and a body that
-//! have a checksum apiece. The first record describes the whole checkpoint, and each of the others holds one part or a [`Tally`].
-//! A damaged body costs that part, and a damaged header costs the rest of the file.
+//! have a checksum apiece. The first record describes the whole checkpoint, and each of the others holds one portion or a [`Tally`].
+//! A damaged body costs that portion, and a damaged header costs the rest of the file.
 
 use std::io;
 use std::sync::Arc;
@@ -16,29 +16,29 @@ use crate::platform::{Disk, File};
 const PREFIX: &str = "checkpoint-";
 /// A header holds the record's number, the length and the checksum of its body, and its own checksum.
 const HEADER_BYTES: u64 = 32;
-/// A node writes one file for so many parts of its own, up to a limit.
-const PARTS_PER_FILE: usize = 16;
+/// A node writes one file for so many portions of its own, up to a limit.
+const PORTIONS_PER_FILE: usize = 16;
 const MOST_FILES: usize = 8;
 /// The number of the record that describes the checkpoint.
 pub(super) const DESCRIPTION: u64 = u64::MAX;
 
-/// The number of the parts that one rank has contributed. It is saved and copied as a part is, in the number of an empty record.
-/// So the survivors of a team can tell whether they have all parts, although no node has ever known how many there are.
+/// The number of the portions that one rank has contributed. It is saved and copied as a portion is, in the number of an empty record.
+/// So the survivors of a team can tell whether they have all portions, although no node has ever known how many there are.
 pub(super) struct Tally {
     pub rank: usize,
-    pub parts: usize,
+    pub portions: usize,
 }
 
 impl Tally {
     const MARK: u64 = 1 << 63;
 
     pub fn number(&self) -> u64 {
-        Self::MARK | (self.rank as u64) << 32 | self.parts as u64
+        Self::MARK | (self.rank as u64) << 32 | self.portions as u64
     }
 
     pub fn of_number(number: u64) -> Option<Self> {
         let rest = number.checked_sub(Self::MARK)?;
-        Some(Self { rank: (rest >> 32) as usize, parts: rest as u32 as usize })
+        Some(Self { rank: (rest >> 32) as usize, portions: rest as u32 as usize })
     }
 }
 
@@ -84,7 +84,7 @@ impl Record {
         let mut body = vec![0; self.length as usize];
         self.file.read_at(self.offset, &mut body)?;
         if xxh3_64(&body) != self.checksum {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a part of a checkpoint fails its checksum"));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a portion of a checkpoint fails its checksum"));
         }
         Ok(body)
     }
@@ -107,21 +107,21 @@ pub(super) fn records(file: &Arc<dyn File>) -> Vec<(u64, Record)> {
 }
 
 /// Appends records to new files in turn, from any number of threads. A filesystem lets only one thread write into a file
-/// at a time, which in a virtual machine fills the page cache more slowly than the network brings the parts.
+/// at a time, which in a virtual machine fills the page cache more slowly than the network brings the portions.
 pub(super) struct Writer {
     files: Vec<OpenFile>,
     turn: AtomicUsize,
 }
 
 impl Writer {
-    /// Makes enough files for about so many parts. Their writers count up from that of `name`.
-    pub fn create(disk: &dyn Disk, name: Name, description: &[u8], parts: usize) -> io::Result<Self> {
+    /// Makes enough files for about so many portions. Their writers count up from that of `name`.
+    pub fn create(disk: &dyn Disk, name: Name, description: &[u8], portions: usize) -> io::Result<Self> {
         let create = |number: usize| {
             let name = Name { writer: name.writer.wrapping_add(number as u64), ..name };
             let file = OpenFile { file: disk.open(&name.text())?, end: Mutex::new(0) };
             file.append(DESCRIPTION, description).map(|_| file)
         };
-        let files = (0..(parts / PARTS_PER_FILE).clamp(1, MOST_FILES)).map(create).collect::<io::Result<_>>()?;
+        let files = (0..(portions / PORTIONS_PER_FILE).clamp(1, MOST_FILES)).map(create).collect::<io::Result<_>>()?;
         Ok(Self { files, turn: AtomicUsize::new(0) })
     }
 
@@ -158,10 +158,10 @@ mod tests {
     use crate::platform::disk_in;
 
     #[test]
-    fn many_parts_are_spread_over_files_that_each_describe_the_checkpoint() {
+    fn many_portions_are_spread_over_files_that_each_describe_the_checkpoint() {
         let folder = tempfile::tempdir().unwrap();
         let (disk, name) = (disk_in(folder.path()), Name { key: 1, version: 2, writer: u64::MAX });
-        let writer = Writer::create(&*disk, name, &[7], 2 * PARTS_PER_FILE).unwrap();
+        let writer = Writer::create(&*disk, name, &[7], 2 * PORTIONS_PER_FILE).unwrap();
         (4..7).for_each(|number| drop(writer.append(number, &[10 * number as u8]).unwrap()));
         let read = |name: Name| {
             assert_eq!((name.key, name.version), (1, 2));
@@ -172,7 +172,7 @@ mod tests {
     }
 
     #[test]
-    fn damage_anywhere_in_a_file_never_gives_a_wrong_part() {
+    fn damage_anywhere_in_a_file_never_gives_a_wrong_portion() {
         let folder = tempfile::tempdir().unwrap();
         let (disk, name) = (disk_in(folder.path()), Name { key: 1, version: 2, writer: 3 });
         let whole = [(DESCRIPTION, b"summary".to_vec()), (4, b"first".to_vec()), (9, b"second".to_vec())];

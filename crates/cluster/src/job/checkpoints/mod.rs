@@ -1,23 +1,23 @@
 //! Keeps the checkpoints of the assembly's stages on the nodes' disks.
 //!
-//! A node writes each part that it contributes to its own disk, and goes on with its work. The [`copies`] travel to its partners while
+//! A node writes each portion that it contributes to its own disk, and goes on with its work. The [`copies`] travel to its partners while
 //! both ends wait at barriers, so they cost little to a host that the team is waiting for. After [`TIME_AT_LEISURE`] they wait no more. Saving thus takes no step, and a loss
 //! until the copies have arrived costs the work since the checkpoint before. Under churn the next step waits for them. Otherwise each has
 //! an [`Urgency`]. It is high for the second copy of a replacement that makes others needless, medium for its third, and low for all else.
 //! See `journal/copies-behind-the-work.md`.
-//! When a team begins, every node reads and checks what it has, and one [`survey`] shows of which checkpoints all parts are there.
+//! When a team begins, every node reads and checks what it has, and one [`survey`] shows of which checkpoints all portions are there.
 //!
 //! A replacement is small beside the reads, and stands for all work so far. So a team of three hosts or more gives each of its
-//! parts three copies, and no two hosts can take one with them. A supplement stands for little, and has as many copies as a batch.
-//! Once a part of either has fewer than that, its copies are restored in the background. The team waits only
+//! portions three copies, and no two hosts can take one with them. A supplement stands for little, and has as many copies as a batch.
+//! Once a portion of either has fewer than that, its copies are restored in the background. The team waits only
 //! for those of a replacement that one more loss would destroy. Under churn it keeps up all three, so that this is rare.
 //!
 //! # Invariants
 //!
-//! - A checkpoint is used only if the present team holds a sound copy of every part of one *version*. A version is
-//!   what one team saved under one key in one attempt, so parts that were cut in different ways are never mixed, and a
+//! - A checkpoint is used only if the present team holds a sound copy of every portion of one *version*. A version is
+//!   what one team saved under one key in one attempt, so portions that were cut in different ways are never mixed, and a
 //!   version alone says what a checkpoint holds.
-//! - An earlier checkpoint is deleted only after every part of its replacement has as many copies as a batch.
+//! - An earlier checkpoint is deleted only after every portion of its replacement has as many copies as a batch.
 //! - Everything in a checkpoint can be computed again from the saved reads. So checkpoints are not synced, and losing
 //!   one costs only time.
 
@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
-use thresh_assembly::{Checkpoint, Checkpoints, Parts, Role};
+use thresh_assembly::{Checkpoint, Checkpoints, Portions, Role};
 use thresh_exchange::{Result, Scheduler, Urgency};
 
 pub(crate) use self::copies::IncomingCopies;
@@ -47,7 +47,7 @@ use crate::version::version;
 /// The version of every checkpoint that has only a summary.
 const SUMMARY_ONLY: u64 = 0;
 
-/// The copies of each part of a replacement, in a team of as many hosts.
+/// The copies of each portion of a replacement, in a team of as many hosts.
 const COPIES: usize = 3;
 
 /// For so long the copies of a checkpoint give way to the work. A slow host would otherwise keep it from being whole for ten seconds.
@@ -67,7 +67,7 @@ pub(super) struct DiskCheckpoints<'a> {
     incoming: &'a Arc<IncomingCopies>,
     /// The keys under which some node has a file, each with the version that is whole. All members have the same.
     on_disk: Mutex<BTreeMap<u64, Option<Held>>>,
-    /// The keys of the supplements, and of the checkpoints without parts, that this job has used in this epoch.
+    /// The keys of the supplements, and of the checkpoints without portions, that this job has used in this epoch.
     in_use: Mutex<BTreeSet<u64>>,
     /// How many times this node has made files in this epoch.
     writers: AtomicU64,
@@ -76,7 +76,7 @@ pub(super) struct DiskCheckpoints<'a> {
 }
 
 impl<'a> DiskCheckpoints<'a> {
-    /// Returns once suppliers have handed over the parts that only they hold. The whole team must call this.
+    /// Returns once suppliers have handed over the portions that only they hold. The whole team must call this.
     pub fn open(
         member: &'a Member,
         disk: &'a Arc<dyn Disk>,
@@ -107,7 +107,7 @@ impl<'a> DiskCheckpoints<'a> {
         self.member.view.suppliers.contains(&self.member.nodes[rank])
     }
 
-    /// How many copies a part is saved with.
+    /// How many copies a portion is saved with.
     fn copies(&self, role: Role) -> usize {
         let hosts = BTreeSet::from_iter(self.member.locations.iter().map(|it| &it.host));
         self.member.copies.max(if role == Role::Replacement { COPIES.min(hosts.len()) } else { 0 })
@@ -129,17 +129,17 @@ impl<'a> DiskCheckpoints<'a> {
             let writer = self.create(key, held.version, &held.description, 0)?;
             self.incoming.open((key, held.version), writer, member.team.interrupter(), None);
         }
-        for (&part, record) in &held.share {
-            let targets = member.placement.targets(&holders[&part], copies, lacking.len()).into_iter();
-            lacking.extend(targets.filter(|&rank| !self.is_supplier(rank)).map(|rank| (rank, part, record.clone())));
+        for (&portion, record) in &held.share {
+            let targets = member.placement.targets(&holders[&portion], copies, lacking.len()).into_iter();
+            lacking.extend(targets.filter(|&rank| !self.is_supplier(rank)).map(|rank| (rank, portion, record.clone())));
         }
         Ok(copies::send(self.replicator.clone(), self.scheduler.clone(), (key, held.version), lacking, (None, 1)))
     }
 
-    fn create(&self, key: u64, version: u64, description: &Description, parts: usize) -> Result<Arc<Writer>> {
+    fn create(&self, key: u64, version: u64, description: &Description, portions: usize) -> Result<Arc<Writer>> {
         let name = Name { key, version, writer: hash_of(&(self.member.unique_id, self.writers.fetch_add(1, Relaxed))) };
         let description = postcard::to_stdvec(description).expect("plain data can be encoded");
-        Ok(Arc::new(Writer::create(&**self.disk, name, &description, parts)?))
+        Ok(Arc::new(Writer::create(&**self.disk, name, &description, portions)?))
     }
 
     /// Forgets the other versions of a checkpoint, and all others that have one of some roles and are not in use. This node's files of
@@ -211,14 +211,14 @@ impl Checkpoints for DiskCheckpoints<'_> {
         key: u64,
         role: Role,
         summary: Vec<u8>,
-        parts: Parts,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+        portions: Portions,
+        portion: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Checkpoint> {
         let (key, team) = (key_on_disk(key, role), &*self.member.team);
         let version = hash_of(&(key, self.latest_version.load(Relaxed)));
         self.latest_version.store(version, Relaxed);
         let (numbers, description) =
-            (parts.numbers(team), Description { writers: team.size(), summary: summary.into() });
+            (portions.numbers(team), Description { writers: team.size(), summary: summary.into() });
         let writer = self.create(key, version, &description, numbers.len())?;
         let is_in_use = |it: &u64| *it != key && role_of(*it) == Role::Replacement && self.in_use.lock().contains(it);
         let replaces_any = role == Role::Replacement && !self.on_disk.lock().keys().all(is_in_use);
@@ -226,15 +226,15 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let leisure = |urgency| (!self.member.is_under_churn).then(|| team.leisure(urgency, TIME_AT_LEISURE));
         self.incoming.open((key, version), writer.clone(), team.interrupter(), leisure(urgency));
 
-        let tally = Tally { rank: team.rank(), parts: numbers.len() }.number();
-        let write = |(index, number)| Ok((number as u64, writer.append(number as u64, &part(index)?)?));
+        let tally = Tally { rank: team.rank(), portions: numbers.len() }.number();
+        let write = |(index, number)| Ok((number as u64, writer.append(number as u64, &portion(index)?)?));
         let mut records = team.map(numbers.into_iter().enumerate().collect(), write)?;
         records.push((tally, writer.append(tally, &[])?));
 
         let (placement, copies) = (self.member.placement_for_checkpoints(), self.copies(role));
         let (has_further, mut first, mut further) = (copies > self.member.copies, Vec::new(), Vec::new());
         for (turn, (number, record)) in records.iter().enumerate() {
-            // Every node deals its parts to its partners in the same turns, so each is sent as many as the others.
+            // Every node deals its portions to its partners in the same turns, so each is sent as many as the others.
             let targets = placement.first_targets(copies, turn);
             let mut targets = Vec::from_iter(targets.into_iter().map(|rank| (rank, *number, record.clone())));
             let is_further = has_further && targets.len() >= self.member.copies;

@@ -18,12 +18,12 @@ pub(super) struct Description {
     pub summary: bytes::Bytes,
 }
 
-/// A version of a checkpoint of which the team holds every part.
+/// A version of a checkpoint of which the team holds every portion.
 #[derive(Clone)]
 pub(super) struct Held {
     pub version: u64,
     pub description: Description,
-    /// The ranks that hold each part and each tally. It is empty once the team has seen to their copies.
+    /// The ranks that hold each portion and each tally. It is empty once the team has seen to their copies.
     pub holders: Holders,
     /// Those of them that this node is to read.
     pub share: BTreeMap<u64, Record>,
@@ -40,7 +40,7 @@ impl Held {
     pub fn into_checkpoint(self) -> Checkpoint {
         let Self { version, description, share: records, .. } = self;
         let share = records.keys().filter(|&&it| Tally::of_number(it).is_none()).map(|&it| it as usize).collect();
-        let read = Box::new(move |part| records[&(part as u64)].read());
+        let read = Box::new(move |portion| records[&(portion as u64)].read());
         Checkpoint { version, summary: description.summary.into(), share, read }
     }
 }
@@ -54,7 +54,7 @@ type Holders = BTreeMap<u64, Vec<usize>>;
 #[derive(Default)]
 struct Holding {
     description: Option<Description>,
-    parts: BTreeMap<u64, Record>,
+    portions: BTreeMap<u64, Record>,
 }
 
 /// What some members hold of one version.
@@ -63,34 +63,34 @@ struct Known {
     /// The least rank that has the description, and the number of writers according to that.
     describer: Option<(usize, usize)>,
     describers: usize,
-    /// Each rank that has any parts, with those.
-    parts: Vec<(usize, Vec<u64>)>,
+    /// Each rank that has any portions, with those.
+    portions: Vec<(usize, Vec<u64>)>,
 }
 
 impl Known {
-    fn of(rank: usize, Holding { description, parts }: &Holding) -> Self {
+    fn of(rank: usize, Holding { description, portions }: &Holding) -> Self {
         Self {
             describer: description.as_ref().map(|it| (rank, it.writers)),
             describers: description.iter().len(),
-            parts: Vec::from_iter((!parts.is_empty()).then(|| (rank, parts.keys().copied().collect()))),
+            portions: Vec::from_iter((!portions.is_empty()).then(|| (rank, portions.keys().copied().collect()))),
         }
     }
 
     fn merge(&mut self, other: Self) {
         self.describer = self.describer.or(other.describer);
         self.describers += other.describers;
-        self.parts.extend(other.parts);
+        self.portions.extend(other.portions);
     }
 
-    /// The ranks that hold each part, unless one is lost.
+    /// The ranks that hold each portion, unless one is lost.
     fn holders(&self) -> Option<Holders> {
         let mut holders = Holders::new();
-        for (rank, parts) in &self.parts {
-            parts.iter().for_each(|&part| holders.entry(part).or_default().push(*rank));
+        for (rank, portions) in &self.portions {
+            portions.iter().for_each(|&portion| holders.entry(portion).or_default().push(*rank));
         }
         let tallies = Vec::from_iter(holders.keys().filter_map(|&number| Tally::of_number(number)));
-        let has_all_parts = holders.len() == tallies.iter().map(|it| 1 + it.parts).sum::<usize>();
-        (tallies.len() == self.describer?.1 && has_all_parts).then_some(holders)
+        let has_all_portions = holders.len() == tallies.iter().map(|it| 1 + it.portions).sum::<usize>();
+        (tallies.len() == self.describer?.1 && has_all_portions).then_some(holders)
     }
 }
 
@@ -117,9 +117,9 @@ pub(super) fn survey(team: &Team, disk: &dyn Disk, unique_id: u64) -> Result<(BT
     if !lacking.is_empty() {
         lacking = team.all_reduce(lacking, |a, b| a.into_iter().zip(b).map(|(a, b)| (a.0, a.1.or(b.1))).collect())?;
     }
-    for (key, (version, holders, Holding { description, parts: mut share }, _)) in whole {
+    for (key, (version, holders, Holding { description, portions: mut share }, _)) in whole {
         let (readers, is_described_here) = (choose_readers(&holders, team.size()), description.is_some());
-        share.retain(|part, _| readers[part] == rank);
+        share.retain(|portion, _| readers[portion] == rank);
         let description = description.or_else(|| lacking.remove(&key)?).expect("a member has sent it");
         found.insert(key, Some(Held { version, description, holders, share, is_described_here }));
     }
@@ -128,7 +128,7 @@ pub(super) fn survey(team: &Team, disk: &dyn Disk, unique_id: u64) -> Result<(BT
 
 /// Reads and checks all that this node has. Whatever cannot be read is left out, and a file that adds nothing is deleted.
 fn holdings(team: &Team, disk: &dyn Disk) -> Result<BTreeMap<KeyAndVersion, Holding>> {
-    let (mut holdings, mut parts) = (BTreeMap::<_, Holding>::new(), Vec::new());
+    let (mut holdings, mut portions) = (BTreeMap::<_, Holding>::new(), Vec::new());
     for name in Name::list(disk)? {
         let (Ok(file), id) = (disk.open(&name.text()), (name.key, name.version)) else { continue };
         let (mut records, Holding { description, .. }) = (file::records(&file), holdings.entry(id).or_default());
@@ -139,24 +139,24 @@ fn holdings(team: &Team, disk: &dyn Disk) -> Result<BTreeMap<KeyAndVersion, Hold
         for (_, record) in records.extract_if(.., |(number, _)| *number == DESCRIPTION) {
             *description = description.take().or_else(|| postcard::from_bytes(&record.read().ok()?).ok());
         }
-        parts.extend(records.into_iter().map(|(number, record)| (id, number, record)));
+        portions.extend(records.into_iter().map(|(number, record)| (id, number, record)));
     }
-    for (id, number, record) in team.map(parts, |it| Ok(it.2.read().is_ok().then_some(it)))?.into_iter().flatten() {
-        holdings.entry(id).or_default().parts.insert(number, record);
+    for (id, number, record) in team.map(portions, |it| Ok(it.2.read().is_ok().then_some(it)))?.into_iter().flatten() {
+        holdings.entry(id).or_default().portions.insert(number, record);
     }
     Ok(holdings)
 }
 
-/// Gives one of the holders of each part.
+/// Gives one of the holders of each portion.
 fn choose_readers(holders: &Holders, ranks: usize) -> BTreeMap<u64, usize> {
     let (mut loads, mut readers) = (vec![0; ranks], BTreeMap::new());
-    let mut parts = Vec::from_iter(holders);
-    // The parts that leave no choice come first, so that their holders are given fewer of the others.
-    parts.sort_by_key(|(_, holders)| holders.len());
-    for (&part, holders) in parts {
-        let reader = *holders.iter().min_by_key(|&&rank| loads[rank]).expect("no part is lost");
-        loads[reader] += usize::from(Tally::of_number(part).is_none());
-        readers.insert(part, reader);
+    let mut portions = Vec::from_iter(holders);
+    // The portions that leave no choice come first, so that their holders are given fewer of the others.
+    portions.sort_by_key(|(_, holders)| holders.len());
+    for (&portion, holders) in portions {
+        let reader = *holders.iter().min_by_key(|&&rank| loads[rank]).expect("no portion is lost");
+        loads[reader] += usize::from(Tally::of_number(portion).is_none());
+        readers.insert(portion, reader);
     }
     readers
 }
