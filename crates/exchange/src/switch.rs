@@ -20,8 +20,11 @@ use crate::transit::Transit;
 use crate::writer::Writer;
 use crate::{Gauges, Interrupted, KernelView, Result, Setup, Sink, Sums};
 
+/// A kernel sends up to about 60 kB in one piece, be that to a network card or to a tunnel, and each piece costs about as much whatever its
+/// size. So a frame is not to overflow into another. See `journal/packets.md`.
+const PACKET_BYTES: usize = 58 << 10;
 /// Larger frames than this save nothing, and fall out of the cache on their way through TLS.
-const LARGEST_FRAME: usize = 256 << 10;
+const LARGEST_FRAME: usize = 4 * PACKET_BYTES;
 /// A frame that outgrows this is likely to be filled, so it is given its full size at once.
 const SMALL_FRAME: usize = 4 << 10;
 /// A remainder of up to so many bytes is relayed, since that takes less time than a frame of its own.
@@ -116,11 +119,12 @@ impl Paths {
         let hops = Vec::from_iter(peers.iter().map(|&peer| setup.grid.hop(setup.rank, peer)));
         let [first, second] = count_hops(&hops);
         let largest_credit = setup.send_budget.min(u32::MAX as usize) / if first > 0 && second > 0 { 4 } else { 2 };
+        let most = (largest_credit / first.max(second).max(1)).min(LARGEST_FRAME);
         Self {
             hops,
             room: [(); 2].map(|()| Arc::new(Semaphore::new(2 * largest_credit))),
             largest_credit,
-            frame_size: (largest_credit / first.max(second).max(1)).min(LARGEST_FRAME),
+            frame_size: if most < PACKET_BYTES { most } else { most - most % PACKET_BYTES },
         }
     }
 }

@@ -40,8 +40,8 @@ const WELCOME: u8 = 1;
 /// A client that would like to share memory lists this after its tags.
 const SHARING: &[u8] = b"memory";
 /// The most encrypted bytes that a stream buffers for one system call. This is also the most that it holds while its
-/// peer is slow to read.
-const WRITE_BYTES_MAX: usize = 128 << 10;
+/// peer is slow to read. It fills two of the largest packets.
+const WRITE_BYTES_MAX: usize = 116 << 10;
 /// The length of the queue of connections that wait to be accepted. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(2);
