@@ -208,7 +208,7 @@ impl FileIdentity {
         if let Some(error) = read.err().flatten().filter(|error| !error.is_bad_content()) {
             return Err(error);
         }
-        let has_alignments = Input::open_alignments(path)?.is_some();
+        let has_alignments = records.len() == 1 && Input::open_alignments(path)?.is_some();
         let (path, device_and_inode) = (path.to_owned(), sighting.device_and_inode);
         Ok((!records.is_empty()).then(|| Self {
             path,

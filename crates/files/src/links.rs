@@ -4,6 +4,7 @@
 //! The path is walked name by name, each from the open folder before it, so a link cannot be slipped in behind the check.
 //! Where it cannot be told who has chosen a file, that is read, and the results are [closed](crate::privacy).
 
+use std::cell::RefCell;
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
@@ -12,6 +13,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{CWD, Mode, OFlags, PROC_SUPER_MAGIC, fstatfs, mkdirat, readlinkat};
 use rustix::io::Errno;
@@ -22,7 +24,7 @@ use crate::folder::Folder;
 use crate::mount::Mount;
 use crate::privacy::{Audience, audience_of_result, may_be_renamed_unread};
 use crate::rights::{self, Right};
-use crate::status::{OTHERS_WRITE, ROOT, inode_of};
+use crate::status::{Inode, OTHERS_WRITE, ROOT, inode_of};
 
 /// The most symbolic links that are followed for one path. Linux has the same limit.
 pub(crate) const MOST_LINKS: usize = 40;
@@ -137,31 +139,69 @@ enum Aim {
 
 /// Gives the last name that a path leads to, a descriptor of what has that name, and who may see what is made of it.
 fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File, Audience)> {
-    walk_and_look(path, aim, |_, _| Ok(()))
+    let start = if aim == Aim::Reading { LastFolder::start_for(path) } else { None };
+    walk_and_look(path, start, aim, |_, _| Ok(()))
+}
+
+/// The last folder to which this thread has walked to read in it, if it met nothing to beware of on the way. A job may have
+/// thousands of inputs, and opens each several times.
+struct LastFolder {
+    /// The path as it was given, and as it was walked.
+    paths: [PathBuf; 2],
+    inode: Inode,
+    since: Instant,
+}
+
+thread_local! {
+    static LAST_FOLDER: RefCell<Option<LastFolder>> = const { RefCell::new(None) };
+}
+
+impl LastFolder {
+    const LIFE: Duration = Duration::from_millis(100);
+
+    /// Gives the folder of a path, if that is still this one. However the system gets there now, a walk has got there too.
+    fn start_for(path: &Path) -> Option<Place> {
+        let name = path.file_name().and(path.parent())?;
+        let (above, inode) = LAST_FOLDER.with_borrow(|last| {
+            let last = last.as_ref().filter(|it| it.paths[0] == name && it.since.elapsed() < Self::LIFE)?;
+            Some((last.paths[1].clone(), last.inode))
+        })?;
+        let folder = Place { name: name.into(), ..Place::default() }.open_name(OFlags::DIRECTORY).ok()?;
+        (inode_of(&folder.metadata().ok()?) == inode).then(|| Place {
+            parent: Some(folder.into()),
+            above,
+            ..Place::default()
+        })
+    }
 }
 
 /// Whether this user owns the file at an absolute path, or could read it there.
 pub(crate) fn could_be_read_by(user: &rights::User, path: &Path) -> io::Result<bool> {
     let mut has_all = true;
     let look = |right, reached: &File| user.has(right, reached).map(|has| has_all &= has);
-    let (_, file, _) = walk_and_look(path, Aim::Reading, look)?;
+    let (_, file, _) = walk_and_look(path, None, Aim::Reading, look)?;
     Ok(has_all || user.owns(&file.metadata()?))
 }
 
-/// `look` gets each folder on the way and what is at its end, with the right that reading takes there.
+/// `look` gets each folder on the way and what is at its end, with the right that reading takes there. From a `start`, only the
+/// last name is walked.
 fn walk_and_look(
     path: &Path,
+    start: Option<Place>,
     aim: Aim,
     mut look: impl FnMut(Right, &File) -> io::Result<()>,
 ) -> io::Result<(Place, File, Audience)> {
     let names_of = |path: &Path| Vec::from_iter(path.components().rev().map(|it| it.as_os_str().to_owned()));
-    let (mut names, mut place, mut links) = (names_of(path), Place::default(), 0);
+    let mut names = names_of(path);
+    names.truncate(if start.is_some() { 1 } else { names.len() });
+    let (mut place, mut links, mut is_before_last_name) = (start.unwrap_or_default(), 0, true);
     let mut foreign = Vec::<Link>::new();
     // Those that may be the site's and whose targets are being walked, each with the number of the names that follow its target.
     let mut of_site = Vec::<(Link, usize)>::new();
     let mut audience = Audience::All;
     while let Some(name) = names.pop() {
         place.name = name;
+        is_before_last_name &= !names.is_empty();
         of_site.retain(|&(_, following)| following <= names.len());
         let mut reached = place.reach(if of_site.is_empty() { aim } else { Aim::Reading })?;
         let mut found = reached.metadata()?;
@@ -227,6 +267,13 @@ fn walk_and_look(
             return Ok((place, reached, audience.min(of_result.unwrap_or_default())));
         }
         let folder = first_names::folder_for(&place.path(), reached)?;
+        let is_plain = foreign.is_empty() && !place.is_behind_unknown_link && audience == Audience::All;
+        if let Some(given) =
+            path.parent().filter(|_| aim == Aim::Reading && is_plain && is_before_last_name && names.len() == 1)
+        {
+            let (paths, inode) = ([given.to_owned(), place.path()], inode_of(&folder.metadata()?));
+            LAST_FOLDER.set(Some(LastFolder { paths, inode, since: Instant::now() }));
+        }
         place = Place { above: place.path(), parent: Some(folder.into()), name: OsString::new(), ..place };
     }
     Err(Errno::NOENT.into())

@@ -15,7 +15,7 @@ impl Saved {
     }
 
     /// Receipts may lead in a circle, so a group is `seen` only once.
-    fn tables_beside(&self, seen: &mut BTreeSet<String>) -> Vec<Option<String>> {
+    pub(crate) fn tables_beside(&self, seen: &mut BTreeSet<String>) -> Vec<Option<String>> {
         let Contents::Matrix { samples, tables, .. } = &self.description.contents else {
             return vec![Some(digest(&self.folder, self.description.checksum))];
         };
@@ -24,27 +24,9 @@ impl Saved {
         tables.resize(samples.len(), None);
         tables
     }
-
-    /// Release 4d8eec97 noted only the [lines](crate::Panel::lines) of a matrix's own sheet. The groups among those are asked in turn.
-    fn tables_in_receipt(&self, seen: &mut BTreeSet<String>) -> Option<Vec<Option<String>>> {
-        let mut tables = Vec::new();
-        for line in thresh_files::anybodys_request(&self.folder)?["samples"].as_array()? {
-            let mut parts = line.as_str()?.rsplit(" from count ");
-            let (folder, sizes) = parts.next()?.split_once(": ")?.1.rsplit_once(", of ")?;
-            let checksum = sizes.rsplit(' ').next()?.parse().ok()?;
-            let own = digest(folder.as_ref(), checksum);
-            let saved = Self::read(folder.as_ref()).ok().filter(|it| it.description.checksum == checksum);
-            match (saved.filter(|_| seen.insert(own.clone())), parts.count()) {
-                (Some(saved), _) => tables.extend(saved.tables_beside(seen)),
-                (None, 1) => tables.push(Some(own)),
-                (None, samples) => tables.extend(vec![None; samples]),
-            }
-        }
-        Some(tables)
-    }
 }
 
-fn digest(folder: &Path, checksum: u32) -> String {
+pub(crate) fn digest(folder: &Path, checksum: u32) -> String {
     let real = folder.canonicalize().unwrap_or_else(|_| folder.into());
     let bytes = real.as_os_str().as_encoded_bytes();
     format!("{:016x}", bytes.iter().fold(u64::from(checksum), |sum, &byte| mix(sum ^ u64::from(byte))))

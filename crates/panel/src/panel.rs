@@ -42,6 +42,9 @@ impl Panel {
         for Entry { line, name, folder } in entries {
             let place = format!("{}, line {line} (`{name}`)", sheet.display());
             let refusal = |flaw: String| io::Error::other(format!("{place}: {flaw}"));
+            if folder.contains("://") {
+                return Err(refusal("a table cannot be read at a URL; download its folder".into()));
+            }
             for file in [RUN, KMER_RECORDS, MATRIX] {
                 list.ensure_may_name(&Path::new(&folder).join(file)).map_err(|error| refusal(error.to_string()))?;
             }

@@ -70,24 +70,49 @@ impl Input {
 
     /// Does the same for an open object, which errors will call `name`.
     pub fn over(name: &str, object: Object) -> Result<Self, InputError> {
-        Self::inspect(object.into(), name.to_owned()).map_err(|cause| cause.in_file(name))
+        Self::head_of(&object)
+            .and_then(|head| Self::inspect(object.into(), head, name.to_owned()))
+            .map_err(|cause| cause.in_file(name))
     }
 
     /// Opens a file if it is sound BAM or CRAM. It fails only if a failing disk leaves that open.
     pub fn open_alignments(path: impl AsRef<Path>) -> Result<Option<Self>, InputError> {
-        match Self::open(path) {
+        match Self::open_if(path.as_ref(), |head| Kind::detect(head).is_some()) {
             Err(error) if error.is_disk_failure() => Err(error),
-            opened => Ok(opened.ok().filter(Self::has_alignments)),
+            opened => Ok(opened.ok().flatten()),
         }
     }
 
-    fn inspect(object: Arc<Object>, name: String) -> Result<Self, Cause> {
+    /// The [`Self::long_window_bytes`] of a file, or 0 if it cannot be opened.
+    pub fn long_window_bytes_at(path: &Path) -> u64 {
+        let has_any = |head: &[u8]| Kind::detect(head).is_some() || crate::compression::long_window_of(head) > 0;
+        Self::open_if(path, has_any).ok().flatten().map_or(0, |it| it.long_window_bytes)
+    }
+
+    /// Opens a file only if its head is wanted, and else spares the look at its records.
+    fn open_if(path: &Path, is_wanted: impl Fn(&[u8]) -> bool) -> Result<Option<Self>, InputError> {
+        let name = path.display().to_string();
+        let open = || {
+            let object = Object::open(path)?;
+            let head = Self::head_of(&object)?;
+            is_wanted(&head).then(|| Self::inspect(object.into(), head, name.clone())).transpose()
+        };
+        open().map_err(|cause| cause.in_file(&name))
+    }
+
+    fn head_of(object: &Object) -> Result<Vec<u8>, Cause> {
+        let mut head = vec![0; object.size().min(FINGERPRINT_BYTES) as usize];
+        object.read_exact_at(&mut head, 0)?;
+        Ok(head)
+    }
+
+    fn inspect(object: Arc<Object>, mut sample: Vec<u8>, name: String) -> Result<Self, Cause> {
         let size = object.size();
-        let mut sample = vec![0; size.min(FINGERPRINT_BYTES) as usize];
-        object.read_exact_at(&mut sample, 0)?;
         let (codec, head_hash) = (Codec::detect(&sample), xxh3_64_with_seed(&sample, size));
         let (long_window_bytes, kind) = (crate::compression::long_window_of(&sample), Kind::detect(&sample));
-        object.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
+        if size > FINGERPRINT_BYTES {
+            object.read_exact_at(&mut sample, size - FINGERPRINT_BYTES)?;
+        }
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
         let (direct, container_bases, is_wrapped, frame_size, xz_index) = Default::default();
         let format = Format::Fastq;

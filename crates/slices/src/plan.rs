@@ -66,7 +66,7 @@ pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], paces: &Paces, un
         let share: f64 =
             readers.iter().map(|&rank| threads[rank] as f64 * left as f64 / visible_text[rank] as f64).sum();
         let largest_frame = lane.files.iter().filter_map(FileState::frame_text_bytes).max();
-        let worthwhile = (4 * left / unit_bytes).min(largest_frame.map_or(u64::MAX, |it| 1 + left / it)) as usize;
+        let worthwhile = largest_frame.map_or(4 * left / unit_bytes, |it| 1 + left / it.max(unit_bytes / 16)) as usize;
         let mut per_file = ((share / files as f64).round() as usize).min(free_threads.min(worthwhile) / files).max(1);
         let has_compression = lane.has_compression();
         if per_file < FEWEST_SHARING_THREADS && lane.files.iter().any(|it| it.codec == Codec::Gzip) {

@@ -107,7 +107,10 @@ impl<'a> Reading<'a> {
 
         let text_bytes: u64 = lanes.iter().flat_map(|lane| &lane.files).map(FileState::text_left).sum();
         let batch_bytes = tasks.iter().map(|task| task.batch_bytes).min().unwrap_or(1);
-        let units = Units::new(text_bytes / threads.iter().sum::<usize>() as u64, memory_per_thread, batch_bytes);
+        // A slice has whole frames, and searches for its first. So it should have many, however few supersteps that leaves.
+        let has_frames = lanes.iter().flat_map(|lane| &lane.files).any(|file| file.frame_bytes.is_some());
+        let text_per_thread = if has_frames { u64::MAX } else { text_bytes / threads.iter().sum::<usize>() as u64 };
+        let units = Units::new(text_per_thread, memory_per_thread, batch_bytes);
         let savers = savers(team, node);
         let lending = Lending::begin(&mut lanes, &threads, &savers);
         let saved = savers.into_iter().map(|rank| (rank, 0)).collect();

@@ -25,6 +25,8 @@ use crate::rpc::CALL_LIMIT;
 
 /// A piece is at most this many times as large as the one before it.
 const MOST_GROWTH: f64 = 2.0;
+/// A node holds a piece in memory that its pool does not know of.
+const MOST_PIECE_KEYS: usize = 1 << 17;
 
 impl Client {
     /// The length of the table's k-mers. It waits for counting to end.
@@ -91,7 +93,7 @@ impl Client {
             }
             let growth = (limit / 2).div_duration_f64(began.elapsed());
             is_full |= growth < 2.0 * MOST_GROWTH;
-            piece = least.max((asked as f64 * growth.min(MOST_GROWTH)) as usize);
+            piece = least.max((asked as f64 * growth.min(MOST_GROWTH)) as usize).min(MOST_PIECE_KEYS);
         }
         (counts, None)
     }

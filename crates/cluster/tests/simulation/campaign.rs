@@ -47,6 +47,8 @@ pub enum Run {
     Basic,
     /// Like `Random`, but with lanes of pairs in place of single reads.
     Paired,
+    /// Like `Paired`, but the files are at URLs, and the faults are aimed at their reading.
+    Urls,
     /// Like `Paired`, with faults aimed at the phases in which pairs join the unitigs.
     AimedAtPairs,
     /// Like `AimedAtPairs`, with a sample whose tips overlap, or that needs its spans, or has a second genome.
@@ -169,6 +171,11 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     if let Run::Paired | Run::AimedAtPairs | Run::Crews = how {
         crate::lanes::pair_up(&mut workload);
     }
+    if let Run::Urls = how {
+        crate::lanes::pair_up(&mut workload);
+        crate::lanes::move_to_urls(&mut workload);
+        schedule::aim_at(&[thresh_cluster::Phase::INGEST], &mut schedule);
+    }
     if let Run::MatePairs = how {
         crate::lanes::pair_up_with_mate_pairs(&mut workload);
     }
@@ -198,6 +205,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     | Run::Regrouped
     | Run::Crews
     | Run::Paired
+    | Run::Urls
     | Run::AimedAtPairs
     | Run::RareSteps
     | Run::MatePairs

@@ -22,7 +22,21 @@ pub fn pair_up(workload: &mut Workload) {
     give_pairs(workload, draw_pairs(), 1);
 }
 
-/// Does the same with the default options and a polyploid that is read deeply, for which the job gathers piles.
+/// Has a server give the workload's files, which are deleted. Their names leave out its port, which differs from run to run.
+pub fn move_to_urls(workload: &mut Workload) {
+    for Input { declared, .. } in workload.inputs.iter_mut().filter(|it| it.declared.kind != SourceKind::Stream) {
+        let files = declared.files().map(|file| {
+            let (name, content) = (format!("http://127.0.0.1/{file}"), std::fs::read(file).unwrap());
+            std::fs::remove_file(file).unwrap();
+            thresh_reads::url::adopt_secrets(vec![(name.clone(), crate::server::serve(content, file).0)]);
+            name
+        });
+        declared.kind = SourceKind::File(FileFacts::of(&files, declared.batch_size, FIXED_STAMP).unwrap());
+        (declared.name, declared.pairing) = (files.first().clone(), Pairing::of(&files));
+    }
+}
+
+/// Like [`pair_up`], with the default options and a polyploid that is read deeply, for which the job gathers piles.
 pub fn pair_up_for_piles(workload: &mut Workload) {
     let ancestor = bases(1200);
     let subgenome = |_| Vec::from_iter(ancestor.iter().map(|&it| if one_in(30) { pick(b"ACGT") } else { it }));

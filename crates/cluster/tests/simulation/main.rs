@@ -31,6 +31,8 @@ mod rare_steps;
 mod scenarios;
 mod schedule;
 mod script;
+#[path = "../../../../tests/server.rs"]
+mod server;
 mod workload;
 mod world;
 
@@ -133,6 +135,13 @@ fn seeds_with_pairs_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..150);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::Paired);
     assert!(seeds.count() < 150 || tally.get("faults in phase ingest").is_some_and(|&times| times > 0));
+}
+
+#[test]
+fn seeds_with_reads_at_urls_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..40);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Urls);
+    assert!(seeds.count() < 40 || tally.get("faults in phase ingest").is_some_and(|&times| times > 10));
 }
 
 #[test]

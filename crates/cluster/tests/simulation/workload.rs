@@ -21,7 +21,8 @@ pub const LONG_PAUSE_LIMIT: Duration = Duration::from_secs(150);
 const SHORT_PAUSE_LIMIT: Duration = Duration::from_secs(10);
 const UNEQUAL_MEMORY: [u64; 3] = [64 << 10, 84 << 20, 1 << 30];
 /// No file changes during a run. Their real stamps would differ each time that a seed is run.
-pub const FIXED_STAMP: Stamper = |path| path.metadata().map(|_| Stamp::default());
+pub const FIXED_STAMP: Stamper =
+    |path| if thresh_reads::url::is_url(path) { Stamp::of(path) } else { path.metadata().map(|_| Stamp::default()) };
 
 pub struct Workload {
     pub spec: JobSpec,

@@ -53,8 +53,14 @@ pub(super) fn decode(loaded: &mut Loaded, range: Range<u64>, output: &mut Output
     if range.start == 0 && mark.map_or(8 * range.end > HEADER_BITS, |(at, _)| at != HEADER_BITS) {
         return Err(Failure::Unusual);
     }
+    let mut last_block = None;
     while let Some((start, seal)) = mark.filter(|&(at, _)| at < 8 * range.end) {
         let after = start + 1..start + MOST_BLOCK_BITS;
+        if let Seal::Block(_) = seal
+            && let Some(before) = last_block.replace(start / 8)
+        {
+            loaded.expect_frame(start / 8, Some(before))?;
+        }
         mark = find(loaded, after.clone(), mark_at)?;
         match (seal, mark) {
             (Seal::Block(crc), Some((end, _))) => {

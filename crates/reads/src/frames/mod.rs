@@ -92,13 +92,20 @@ pub fn decode(
     compressed: &mut Vec<u8>,
     output: &mut Output,
 ) -> Result<(), Failure> {
-    if !matches!(framing, Framing::Xz(_)) {
-        object.announce(range.start..range.end + BEYOND_SLICE_BYTES);
-    }
+    let load = |compressed| {
+        let announced = range.end + BEYOND_SLICE_BYTES;
+        object.announce(range.start..announced);
+        // A slice is at least nine tenths of a frame.
+        Loaded {
+            announced,
+            frame_bytes: (range.end - range.start) * 10 / 9,
+            ..Loaded::new(object, range.start, compressed)
+        }
+    };
     match framing {
-        Framing::Bzip2 => bzip2::decode(&mut Loaded::new(object, range.start, compressed), range, output),
+        Framing::Bzip2 => bzip2::decode(&mut load(compressed), range, output),
         Framing::Xz(index) => index.decode(object, range, compressed, output),
-        Framing::Zstd => zstd::decode(&mut Loaded::new(object, range.start, compressed), range, output),
+        Framing::Zstd => zstd::decode(&mut load(compressed), range, output),
     }
 }
 
@@ -107,12 +114,29 @@ struct Loaded<'a> {
     object: &'a Object,
     start: u64,
     bytes: &'a mut Vec<u8>,
+    /// The end of what has been [announced](Object::announce).
+    announced: u64,
+    /// A guess of the size of a frame.
+    frame_bytes: u64,
 }
 
 impl<'a> Loaded<'a> {
     fn new(object: &'a Object, start: u64, bytes: &'a mut Vec<u8>) -> Self {
         bytes.clear();
-        Self { object, start, bytes }
+        Self { object, start, bytes, announced: start, frame_bytes: 0 }
+    }
+
+    /// Asks at once for all of the frame that starts here, if it ends beyond the slice. A server would else be asked for more and more. It is taken
+    /// to be as large as the one `before` it.
+    fn expect_frame(&mut self, start: u64, before: Option<u64>) -> Result<(), Failure> {
+        let bytes = before.map_or(self.frame_bytes, |before| start - before);
+        let end = start + bytes + bytes / 32 + STEP_BYTES;
+        if end > self.announced {
+            self.get(self.start..self.announced)?;
+            self.object.announce(self.start + self.bytes.len() as u64..end);
+            self.announced = end;
+        }
+        Ok(())
     }
 
     /// Gives fewer bytes only at the end of the file.

@@ -60,7 +60,11 @@ pub(super) fn first_frame(object: &Object) -> Option<FrameSize> {
 
 pub(super) fn decode(loaded: &mut Loaded, range: Range<u64>, output: &mut Output) -> Result<(), Failure> {
     let Some(start) = (if range.start == 0 { Some(0) } else { find(loaded, range.clone())? }) else { return Ok(()) };
-    let size = loaded.object.size();
+    let (size, mark) = (loaded.object.size(), MARK.to_le_bytes());
+    let last = Vec::from_iter(
+        memchr::memmem::rfind_iter(loaded.get(start..range.end)?, &mark).take(2).map(|it| start + it as u64),
+    );
+    loaded.expect_frame(last.first().copied().unwrap_or(start), last.get(1).copied())?;
     let end = find(loaded, range.end..size)?.unwrap_or(size);
     let mut decoder = zstd::Decoder::with_buffer(loaded.get(start..end)?).map_err(|_| Failure::Unusual)?;
     decoder.window_log_max(USUAL_ZSTD_WINDOW_BYTES.ilog2()).map_err(|_| Failure::Unusual)?;

@@ -17,7 +17,9 @@ mod request;
 mod s3;
 mod versions;
 
-pub use self::names::{is_url, name_of_url, needs_own_credentials, secrets_as_variables, without_secrets};
+pub use self::names::{
+    adopt_secrets, is_url, name_of_line, name_of_url, needs_own_credentials, secrets, without_secrets,
+};
 pub(crate) use self::remote::AtUrl;
 pub(crate) use self::versions::stamp_of;
 

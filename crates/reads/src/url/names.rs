@@ -3,20 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 
 pub(super) const S3: &str = "s3://";
 const SCHEMES: [&str; 3] = ["http://", "https://", S3];
-const VARIABLE: &str = "THRESH_URL_";
 
 /// The URL that each name stands for.
-static URLS: LazyLock<Mutex<BTreeMap<String, String>>> = LazyLock::new(|| {
-    let own = std::env::vars_os().filter(|(variable, _)| variable.as_encoded_bytes().starts_with(VARIABLE.as_bytes()));
-    let entry = |text: &str| text.split_once('\n').map(|(name, url)| (name.to_owned(), url.to_owned()));
-    Mutex::new(own.filter_map(|(_, text)| entry(text.to_str()?)).collect())
-});
+static URLS: Mutex<BTreeMap<String, String>> = Mutex::new(BTreeMap::new());
 
 /// Whether a path is a URL, or the name of one.
 pub fn is_url(path: impl AsRef<Path>) -> bool {
@@ -50,7 +44,12 @@ pub fn name_of_url(given: &str) -> String {
 /// Where secrets stand beside a comma that may be read either way, the argument is refused: one reading would show them, and the other lose a file.
 pub fn without_secrets(argument: &str, is_list: bool) -> Result<String, &'static str> {
     let Some(start) = SCHEMES.iter().filter_map(|scheme| argument.find(scheme)).min() else {
-        return Ok(argument.to_owned());
+        let may_hold_secret = argument.split_once("://").is_some_and(|(_, rest)| rest.contains(['@', '?']));
+        return if may_hold_secret {
+            Err("a URL must begin with http://, https:// or s3://")
+        } else {
+            Ok(argument.to_owned())
+        };
     };
     let (before, rest) = argument.split_at(start);
     let mut urls: Vec<String> = Vec::new();
@@ -72,11 +71,28 @@ pub fn without_secrets(argument: &str, is_list: bool) -> Result<String, &'static
     Ok([before, &names.join(",")].concat())
 }
 
-/// The variables by which a child process learns what the names stand for.
-pub fn secrets_as_variables() -> Vec<(String, String)> {
-    let urls = URLS.lock();
-    let secret = urls.iter().filter(|(name, url)| name != url).enumerate();
-    secret.map(|(number, (name, url))| (format!("{VARIABLE}{number}"), format!("{name}\n{url}"))).collect()
+/// The names that hide a secret, with their URLs. They are for a child process, which must [adopt](adopt_secrets) them.
+pub fn secrets() -> Vec<(String, String)> {
+    URLS.lock().clone().into_iter().filter(|(name, url)| name != url).collect()
+}
+
+/// Takes the [`secrets`] of another process.
+pub fn adopt_secrets(secrets: Vec<(String, String)>) {
+    URLS.lock().extend(secrets);
+}
+
+/// Gives the name for a line of a list. One that has a URL and anything else is refused, since it would show the secrets or lose a file.
+pub fn name_of_line(line: &str) -> Result<String, &'static str> {
+    let follows_a_gap = |(at, _): (usize, &str)| {
+        let before = line[..at].trim_end_matches(|it: char| it.is_ascii_alphanumeric());
+        before.ends_with([',', ';', ' ', '\t', '"', '\''])
+    };
+    match line.contains("://") && (!is_url(line) || line.match_indices("://").any(follows_a_gap)) {
+        true => {
+            Err("a line with a URL must have only that one, without quotes, and begin with http://, https:// or s3://")
+        }
+        false => Ok(name_of_url(line)),
+    }
 }
 
 pub(super) fn url_of(name: &str) -> String {
@@ -127,10 +143,31 @@ mod tests {
     }
 
     #[test]
+    fn a_line_of_a_list_has_one_url_and_nothing_else() {
+        let url = "http://n8/a?sig=1";
+        for line in [
+            format!("\"{url}\""),
+            format!("s1\t{url}"),
+            format!("{url},{url}"),
+            format!("{url} {url}"),
+            "ftp://me:pass@n8/a".into(),
+        ] {
+            assert!(name_of_line(&line).is_err(), "{line}");
+        }
+        for (line, name) in
+            [(url, "http://n8/a"), ("http://n8/b?from=http://n9", "http://n8/b"), ("a, b.fq", "a, b.fq")]
+        {
+            assert_eq!(name_of_line(line).as_deref(), Ok(name));
+        }
+    }
+
+    #[test]
     fn a_doubtful_comma_beside_a_secret_is_refused() {
         for (given, is_list) in [
             ("http://n7/a?x=1,2&sig=3,b.fq,http://n7/c?sig=4", true),
             ("http://n7/a?sig=1,b.fq", true),
+            ("ftp://me:pass@n7/a", false),
+            ("HTTP://n7/a?sig=1", false),
             ("http://me:pa,ss@n7/a", true),
             ("http://n7/a,b,c/d?sig=1", true),
             ("http://n7/a?from=n8,http://n9&sig=1", true),

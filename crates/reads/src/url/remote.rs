@@ -18,8 +18,9 @@ use super::request::{Version, changed, get, is_passing, may_pass, with_retries};
 use super::versions::{doubt, version_of};
 use crate::remote::Remote;
 
-const LEAST_SPAN_BYTES: u64 = 64 << 10;
-const MOST_SPAN_BYTES: u64 = 128 << 10;
+const SPAN_BYTES: u64 = 64 << 10;
+/// A read of more than a span is no search, and goes straight into its buffer.
+const MOST_DIRECT_BYTES: u64 = 1 << 20;
 const SPANS_PER_THREAD: usize = 3;
 /// Each reply that a reader goes on from is followed by one so many times as long, up to a limit.
 const GROWTH: u64 = 4;
@@ -91,14 +92,8 @@ impl AtUrl {
         Ok(Self { target: target.into(), cursors: Mutex::default() })
     }
 
-    /// Gets a span from an offset on, of which so many bytes are `wanted` now.
-    fn fetch(&self, offset: u64, wanted: u64, span: &mut Vec<u8>) -> io::Result<()> {
-        let first_bytes = wanted.max(LEAST_SPAN_BYTES);
-        let mut cursor =
-            self.take(offset).unwrap_or_else(|| self.cursor(offset..offset + first_bytes, GROWTH * first_bytes));
-        // A reply whose last few bytes stayed unread would cost its connection.
-        let (left, bytes) = (cursor.range.end - offset, first_bytes.min(MOST_SPAN_BYTES));
-        span.resize(if left < bytes + LEAST_SPAN_BYTES { left } else { bytes } as usize, 0);
+    /// Fills `span` from a cursor that has so many bytes left, and leaves that for the next read.
+    fn fetch(&self, mut cursor: Cursor, span: &mut [u8]) -> io::Result<()> {
         let mut body = with_retries(&self.target.name, || {
             let mut body = match std::mem::replace(&mut cursor.body, Body::Unasked) {
                 Body::Unasked => self.target.get(cursor.range.clone())?,
@@ -155,12 +150,12 @@ impl Remote for AtUrl {
         SPANS.with_borrow_mut(VecDeque::clear);
         let is_prefetched = |it: &Cursor| it.range.start == range.start && matches!(it.body, Body::Awaited(_));
         if !self.cursors.lock().iter().any(is_prefetched) {
-            self.leave(self.cursor(range, LEAST_SPAN_BYTES));
+            self.leave(self.cursor(range, SPAN_BYTES));
         }
     }
 
     fn prefetch(&self, range: Range<u64>) {
-        let (cursor, target) = (self.cursor(range, LEAST_SPAN_BYTES), self.target.clone());
+        let (cursor, target) = (self.cursor(range, SPAN_BYTES), self.target.clone());
         let range = cursor.range.clone();
         if !range.is_empty()
             && let Ok(thread) = std::thread::Builder::new().spawn(move || target.get(range))
@@ -178,11 +173,20 @@ impl Remote for AtUrl {
             if let Some(span) = spans.iter().filter(has_offset).find(|it| it.of == self.target) {
                 return (&span.bytes[(offset - span.offset) as usize..]).read(buffer);
             }
+            let wanted = SPAN_BYTES.max(buffer.len() as u64);
+            let cursor = self.take(offset).unwrap_or_else(|| self.cursor(offset..offset + wanted, GROWTH * wanted));
+            // A reply whose last few bytes stayed unread would cost its connection.
+            let left = cursor.range.end - offset;
+            let direct = wanted.min(left.saturating_sub(SPAN_BYTES)).min(MOST_DIRECT_BYTES);
+            if direct > SPAN_BYTES {
+                return self.fetch(cursor, &mut buffer[..direct as usize]).map(|()| direct as usize);
+            }
             let mut bytes = (spans.len() == SPANS_PER_THREAD)
                 .then(|| spans.pop_front())
                 .flatten()
                 .map_or(Vec::new(), |it| it.bytes);
-            self.fetch(offset, buffer.len() as u64, &mut bytes)?;
+            bytes.resize(if left <= 2 * SPAN_BYTES { left } else { SPAN_BYTES } as usize, 0);
+            self.fetch(cursor, &mut bytes)?;
             let count = (&bytes[..]).read(buffer);
             spans.push_back(Span { of: self.target.clone(), offset, bytes });
             count

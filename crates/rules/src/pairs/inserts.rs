@@ -193,7 +193,12 @@ impl InsertSample {
 
     /// Describes the inserts, or says why the reads cannot be used as pairs.
     pub fn inserts(&self) -> Result<Inserts, Unusable> {
-        let (all, sizes) = (self.with_room_for(0), self.untruncated(1));
+        let all = self.with_room_for(0);
+        // This only spares thousands of tiny lanes the work below.
+        if all.inward + all.elsewhere < AMPLE_READS && all.inward + all.turned < LEAST_READS {
+            return Err(Unusable::TooFew);
+        }
+        let sizes = self.untruncated(1);
         let ranges = modes::ranges(&sizes);
         let longest = *ranges.last().expect("there is a range").end();
         let Mates { reads, inward, elsewhere, .. } = self.with_room_for(longest as usize);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use thresh_reads::{
     FileStart, Input, LONGEST_INDEX, Lane, ReadFiles, STANDARD_INPUT, are_regular_files, is_named_like_orphans,
     is_regular_file, mate_file_names, numbered_file_names,
@@ -31,8 +32,13 @@ pub fn identity(path: &Path) -> Result<(u64, u64), PathBuf> {
 
 /// Makes the given paths [`absolute`], and refuses a file that comes twice.
 pub fn distinct_paths<'a>(given: impl IntoIterator<Item = &'a Path>) -> Result<Vec<PathBuf>> {
+    /// A command asks for its paths many times.
+    static LAST_DISTINCT: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
     let (given, mut seen) = (Vec::from_iter(given), BTreeSet::new());
     let paths = given.iter().map(|it| absolute(it)).collect::<Result<Vec<_>, _>>()?;
+    if LAST_DISTINCT.lock().iter().map(|it| it.as_os_str()).eq(paths.iter().map(|it| it.as_os_str())) {
+        return Ok(paths);
+    }
     for (given, identity) in given.iter().zip(look_at_each(&paths, |path| identity(path))) {
         ensure!(
             seen.insert(identity),
@@ -40,6 +46,7 @@ pub fn distinct_paths<'a>(given: impl IntoIterator<Item = &'a Path>) -> Result<V
             given.display()
         );
     }
+    LAST_DISTINCT.lock().clone_from(&paths);
     Ok(paths)
 }
 
@@ -196,8 +203,10 @@ pub fn possible_mates(first: &Path) -> impl Iterator<Item = PathBuf> {
 /// Whether a file is BAM or CRAM, which holds its own pairs. One that is gone or damaged is judged by its name.
 fn has_alignments(path: &Path) -> bool {
     let _look = Look::at_input(path);
-    let is_named_so = || path.extension().is_some_and(|it| it == "bam" || it == "cram");
-    Input::open(path).map_or_else(|_| is_named_so(), |input| input.has_alignments())
+    match path.extension().is_some_and(|it| it == "bam" || it == "cram") {
+        true => Input::open(path).map_or(true, |input| input.has_alignments()),
+        false => matches!(Input::open_alignments(path), Ok(Some(_))),
+    }
 }
 
 fn start_of(path: &Path) -> Result<FileStart> {

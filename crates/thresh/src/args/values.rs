@@ -33,7 +33,9 @@ pub fn read_list(list: PathBuf) -> Result<List, String> {
         let (guard, text) = (ListFile::of(&file)?, io::read_to_string(thresh_reads::StreamFile::new(file)?)?);
         let text = text.trim_start_matches('\u{feff}');
         let lines = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
-        let paths = Vec::from_iter(lines.map(url::name_of_url).map(PathBuf::from));
+        let paths = lines
+            .map(|it| url::name_of_line(it).map(PathBuf::from).map_err(io::Error::other))
+            .collect::<io::Result<Vec<_>>>()?;
         guard.ensure_may_repeat(|| paths.is_empty() || paths.iter().any(|path| may_name_reads(path)))?;
         paths.iter().try_for_each(|path| guard.ensure_may_name(path))?;
         if guard.is_foreign() && paths.iter().any(|path| url::needs_own_credentials(path)) {

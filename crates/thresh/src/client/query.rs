@@ -17,7 +17,8 @@ use super::Contact;
 /// This many k-mers are looked up together.
 const BATCH: usize = 1 << 17;
 /// So many batches are under way at once, as long as each is answered within this time. A job that is slower than that has no
-/// threads or bandwidth to spare, and gets one batch after another.
+/// threads or bandwidth to spare, and gets one batch after another. Those are as large as so many, since
+/// each batch may have the whole table read from disk.
 const BATCHES_AT_ONCE: usize = 8;
 const QUICK_BATCH: Duration = Duration::from_millis(500);
 
@@ -48,11 +49,12 @@ pub fn run(args: &Args) -> Result<()> {
 
 /// Each batch is looked up and spelt on a thread of its own, and one more thread prints them in order.
 fn query<const W: usize>(args: &Args, client: &Client, k: usize) -> Result<()> {
-    let (runtime, is_quick) = (Handle::current(), AtomicBool::new(false));
+    let (runtime, is_quick, is_slow) = (Handle::current(), AtomicBool::new(false), AtomicBool::new(false));
     let answer = |kmers: Vec<Kmer<W>>| -> Result<Vec<u8>> {
         let began = Instant::now();
         let counts = runtime.block_on(client.counts(&kmers));
         is_quick.store(counts.is_ok() && began.elapsed() < QUICK_BATCH, Relaxed);
+        is_slow.store(began.elapsed() >= QUICK_BATCH, Relaxed);
         Ok(lines(&kmers, &counts?, k))
     };
     std::thread::scope(|scope| {
@@ -62,15 +64,20 @@ fn query<const W: usize>(args: &Args, client: &Client, k: usize) -> Result<()> {
             let mut out = std::io::stdout().lock();
             batches.into_iter().try_for_each(|batch| Ok(out.write_all(&joined(batch)?).and_then(|()| out.flush())?))
         });
-        let asked = for_each_batch(args, k, |kmers| {
-            let batch = if is_quick.load(Relaxed) {
-                scope.spawn(move || answer(kmers))
-            } else {
-                let lines = answer(kmers)?;
-                scope.spawn(|| Ok(lines))
-            };
-            queue.send(batch).ok().context("the printer has stopped")
-        });
+        let asked = for_each_batch(
+            args,
+            k,
+            || if is_slow.load(Relaxed) { BATCHES_AT_ONCE * BATCH } else { BATCH },
+            |kmers| {
+                let batch = if is_quick.load(Relaxed) {
+                    scope.spawn(move || answer(kmers))
+                } else {
+                    let lines = answer(kmers)?;
+                    scope.spawn(|| Ok(lines))
+                };
+                queue.send(batch).ok().context("the printer has stopped")
+            },
+        );
         drop(queue);
         joined::<Result<()>>(printer).and(asked)
     })
@@ -95,6 +102,7 @@ fn lines<const W: usize>(kmers: &[Kmer<W>], counts: &[u64], k: usize) -> Vec<u8>
 fn for_each_batch<const W: usize>(
     args: &Args,
     k: usize,
+    batch_size: impl Fn() -> usize,
     mut visit: impl FnMut(Vec<Kmer<W>>) -> Result<()>,
 ) -> Result<()> {
     let mut kmers = Vec::new();
@@ -108,7 +116,7 @@ fn for_each_batch<const W: usize>(
         thresh_reads::for_each_record(crate::args::lanes::absolute(path)?, |_, letters| {
             kmers_of(letters, k).try_for_each(|kmer| {
                 kmers.push(kmer);
-                if kmers.len() < BATCH { Ok(()) } else { visit(std::mem::take(&mut kmers)) }
+                if kmers.len() < batch_size() { Ok(()) } else { visit(std::mem::take(&mut kmers)) }
             })
         })?;
     }

@@ -6,9 +6,10 @@
 //! go on without them.
 
 use std::cell::Cell;
+use std::fs::File;
 use std::io::{BufRead, BufReader, PipeWriter, Write};
 use std::net::TcpListener;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::{Client, Config, Node, Outcome, Success};
 use thresh_files::{Access, Audience, FirstNames};
+use thresh_reads::url;
 use thresh_transport::{Endpoint, PortReservation, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -71,6 +73,9 @@ pub struct ChildArgs {
     state_dir: PathBuf,
     #[arg(long)]
     rank: usize,
+    /// The descriptor of the launcher's [`secrets_in_memory`].
+    #[arg(long)]
+    secrets: Option<u32>,
     // Users never give this or the next, and neither has a gain to measure. The launcher turns this one on once it
     // knows that the saved streams are its command's, so that a node may resume them unasked. See
     // journal/other-samples.md.
@@ -183,6 +188,11 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let Launch { mut config, threads, secret_file, launcher, placement, names, audience } =
         read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
+    if let Some(descriptor) = args.secrets {
+        let text =
+            thresh_files::read_text(format!("/proc/self/fd/{descriptor}")).context("cannot learn the signed URLs")?;
+        url::adopt_secrets(serde_json::from_str(&text)?);
+    }
     names.adopt();
     audience.adopt();
     (config.node, config.threads) = (args.rank, threads[args.rank]);
@@ -224,10 +234,24 @@ struct Children {
     /// Whether the job began with this command, or has been resumed by it. Restarting all nodes then changes no reads.
     owns_state: bool,
     outcome_pipe: PipeWriter,
+    /// See [`secrets_in_memory`].
+    secrets: Option<File>,
     /// Each node's process, and the number of times that it has been restarted.
     processes: Vec<(Child, usize)>,
     /// How many processes have been restarted after a panic. If that recurs, another attempt will not help either.
     panics: usize,
+}
+
+/// Puts the secrets of the URLs, if there are any, into a file that no disk has, and that the nodes inherit. Their environment
+/// would hold only a few thousand.
+fn secrets_in_memory() -> Result<Option<File>> {
+    let secrets = url::secrets();
+    if secrets.is_empty() {
+        return Ok(None);
+    }
+    let mut file = File::from(rustix::fs::memfd_create("urls", rustix::fs::MemfdFlags::empty())?);
+    file.write_all(&serde_json::to_vec(&secrets)?)?;
+    Ok(Some(file))
 }
 
 impl Children {
@@ -244,8 +268,17 @@ impl Children {
             let mut outcomes = BufReader::new(reader).lines().filter_map(|line| serde_json::from_str(&line.ok()?).ok());
             outcomes.next().map(|outcome| sender.send(outcome))
         });
-        let mut children =
-            Self { state: state.clone(), peers, log, owns_state, outcome_pipe, processes: Vec::new(), panics: 0 };
+        let secrets = secrets_in_memory().context("cannot pass the signed URLs on to the nodes")?;
+        let mut children = Self {
+            state: state.clone(),
+            peers,
+            log,
+            owns_state,
+            outcome_pipe,
+            secrets,
+            processes: Vec::new(),
+            panics: 0,
+        };
         let started: Vec<_> =
             listeners.into_par_iter().enumerate().map(|(node, listener)| children.spawn(node, listener)).collect();
         let mut all_started = Ok(());
@@ -268,17 +301,11 @@ impl Children {
         command
             .args(["launched-node", "--log", self.log.as_str(), "--rank", &node.to_string(), "--state-dir"])
             .arg(self.state.path())
-            .envs(thresh_reads::url::secrets_as_variables())
+            .args(self.secrets.iter().map(|it| format!("--secrets={}", it.as_raw_fd())))
             .args(self.owns_state.then_some("--owns-state"))
             .args(self.processes.get(node).map(|_| "--restarted"));
         let started = command.stdin(OwnedFd::from(listener)).stdout(self.outcome_pipe.try_clone()?).spawn();
-        let remedy = match started.as_ref().map_err(std::io::Error::kind) {
-            Err(std::io::ErrorKind::ArgumentListTooLong) => {
-                "its environment cannot hold so many signed URLs; use s3:// URLs, or raise `ulimit -s`"
-            }
-            _ => "use fewer --nodes, or raise the limit on processes",
-        };
-        started.with_context(|| format!("cannot start node {node}; {remedy}"))
+        started.with_context(|| format!("cannot start node {node}; use fewer --nodes, or raise the limit on processes"))
     }
 
     async fn supervise(&mut self, client: &Client, outcome: oneshot::Receiver<Outcome>) -> Result<Outcome> {

@@ -147,7 +147,10 @@ fn check(
     let replaced: Vec<_> = out::replaceable(folder)?.iter().filter_map(|path| path.canonicalize().ok()).collect();
     let reads = assembly.paths()?;
     let inputs = reads.iter().chain(other_inputs).map(PathBuf::as_path).chain(assembly.cram_reference());
-    for input in inputs.filter(|path| thresh_reads::look_at(path).is_ok()).filter_map(|path| path.canonicalize().ok()) {
+    for input in inputs
+        .filter(|path| !replaced.is_empty() && thresh_reads::look_at(path).is_ok())
+        .filter_map(|path| path.canonicalize().ok())
+    {
         ensure!(!replaced.contains(&input), out::would_replace(&input));
     }
     if !assembly.force {

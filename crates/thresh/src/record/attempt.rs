@@ -91,7 +91,9 @@ impl<'a> Survey<'a> {
         let is_other_out = |out: &&Path| out.canonicalize().ok() != job.assembly.out.canonicalize().ok();
         let around_state = state.path().parent().filter(|_| state.path().ends_with(STATE) && !jobs.is_empty());
         let paths = job.assembly.paths()?;
-        let gone = Vec::from_iter(paths.iter().filter(|path| inputs::is_gone(path)));
+        let gone = Vec::from_iter(
+            paths.iter().zip(look_at_each(&paths, |path| inputs::is_gone(path))).filter(|it| it.1).map(|it| it.0),
+        );
         let command = Command {
             identity,
             folder: StateDir::job_named_by(job),
@@ -100,7 +102,8 @@ impl<'a> Survey<'a> {
             has_streams: !job.cluster.stream.is_empty(),
             lacks_files: !gone.is_empty(),
             dead_links: links_to(gone),
-            doubts_stamps: look_at_each(&paths, |path| thresh_reads::Stamp::may_hide_edit(path)).contains(&true),
+            doubts_stamps: !jobs.is_empty()
+                && look_at_each(&paths, |path| thresh_reads::Stamp::may_hide_edit(path)).contains(&true),
             receipts: Receipt::named_by(job),
             receipt_of_state: around_state.filter(is_other_out).and_then(Receipt::of),
         };
@@ -329,8 +332,12 @@ fn ensure_none_in_state(inputs: &[Declared], out: &Path) -> Result<()> {
     let files =
         inputs.iter().filter(|input| matches!(input.kind, SourceKind::File(_))).flat_map(|it| it.files().into_files());
     let files = files.map(Path::new).filter(|path| !thresh_reads::is_hung(path));
-    let folders = files.filter_map(|path| Some(path.canonicalize().ok()?.parent()?.to_owned()));
-    for folder in folders.collect::<BTreeSet<_>>() {
+    // A file that is no link is in the folder that its path names, and thousands may share that.
+    let place_of = |path: &&Path| {
+        Some(if path.is_symlink() { path.canonicalize().ok()?.parent()?.to_owned() } else { path.parent()?.to_owned() })
+    };
+    let places = BTreeSet::from_iter(look_at_each(&Vec::from_iter(files), place_of).into_iter().flatten());
+    for folder in places.iter().filter_map(|it| it.canonicalize().ok()) {
         ensure!(!is_marked(&folder), "{} is a node's state folder; move the reads out of it", folder.display());
     }
     Ok(())

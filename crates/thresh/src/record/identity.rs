@@ -11,6 +11,7 @@ use thresh_files::Mark;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::args::Job;
+use crate::process::many_files::look_at_each;
 use crate::state::record::{FORMAT, Launcher, Milestone, Record};
 
 /// What a command line says of the job that it means. Neither the addresses nor the number of its nodes are part of that.
@@ -36,7 +37,10 @@ pub(crate) fn digest(value: &dyn std::fmt::Debug) -> u64 {
 /// A digest of the place and the target of each of this user's links that these paths lead through. The site's may differ between hosts.
 pub(super) fn links_to<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> BTreeSet<u64> {
     let is_own = |it: &Path| it.symlink_metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw());
-    let links = paths.into_iter().filter(|it| !thresh_reads::is_hung(it)).flat_map(|it| thresh_files::links_on(it));
+    let paths = Vec::from_iter(paths.into_iter().filter(|it| !thresh_reads::is_hung(it)).map(PathBuf::as_path));
+    // A file that is no link has those of its folder, which thousands may share.
+    let places = look_at_each(&paths, |&it| it.parent().filter(|_| !it.is_symlink()).unwrap_or(it));
+    let links = BTreeSet::from_iter(places).into_iter().flat_map(thresh_files::links_on);
     links.filter(|(place, _)| is_own(place)).map(|link| digest(&link)).collect()
 }
 

@@ -5,7 +5,7 @@
 
 use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Workload, mebibytes};
-use thresh_reads::{Input, is_regular_file};
+use thresh_reads::Input;
 use thresh_rules::chromosomes::regions::Bounds;
 use thresh_rules::library::GivenAs;
 
@@ -81,7 +81,7 @@ impl Resources {
     fn default_nodes_for(&self, job: &Job) -> usize {
         let windows = crate::process::many_files::look_at_each(&job.assembly.paths().unwrap_or_default(), |path| {
             let _look = Look::at_input(path.as_ref());
-            is_regular_file(path).then(|| Input::open(path).ok()).flatten().map_or(0, |it| it.long_window_bytes())
+            Input::long_window_bytes_at(path)
         });
         let have_room = |&nodes: &usize| {
             let decoders = Workload::largest_windows(windows.iter().copied(), self.threads.div_ceil(nodes));

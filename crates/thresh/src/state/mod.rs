@@ -365,14 +365,17 @@ impl NodeDir {
             Err(error) if is_absent(&error) => return Ok(None),
             read => read.map_err(|error| cannot_read(&path, error))?,
         };
-        let record: serde_json::Value =
-            serde_json::from_slice(&text).ok().filter(|_| Record::is_sound(&text)).unwrap_or_default();
+        if !Record::is_sound(&text) {
+            return Ok(None);
+        }
+        let record = serde_json::from_slice::<Record>(&text).ok();
+        let format_of_other = || serde_json::from_slice::<serde_json::Value>(&text).ok()?["format"].as_u64();
         ensure!(
-            record["format"].as_u64().is_none_or(|format| format == FORMAT),
+            record.as_ref().map(|it| it.format).or_else(format_of_other).is_none_or(|format| format == FORMAT),
             "{} was written by a later version of thresh; finish that job with it, or choose another --state-dir",
             path.display()
         );
-        Ok(serde_json::from_value(record).ok())
+        Ok(record)
     }
 
     /// Replaces it in one step, and syncs it.

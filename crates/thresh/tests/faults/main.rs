@@ -64,4 +64,5 @@ mod stalls;
 mod tables;
 mod two_hosts;
 mod unreachable;
+mod urls;
 mod without_folders;

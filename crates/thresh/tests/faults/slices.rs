@@ -4,7 +4,7 @@
 //! slices and the five batches that it saves. Seven consecutive steps therefore find it holding slices that
 //! no other node knows of yet, the histories that others wait for, and reads whose mates are elsewhere.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, Permissions};
 use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
@@ -19,13 +19,17 @@ use crate::rig::{Damage, Event, Spot};
 /// About two thirds of the way through the files.
 const LATE: Spot = Spot::new(Phase::INGEST, 36);
 
+/// Flushing ends a deflate block, so that even these small files have one in every slice.
+pub fn in_small_blocks(text: &[u8]) -> Vec<u8> {
+    let mut file = GzEncoder::new(Vec::new(), Compression::default());
+    text.chunks(8000).for_each(|text| file.write_all(text).and_then(|()| file.flush()).unwrap());
+    file.finish().unwrap()
+}
+
 fn start_on_gzip_files() -> Job {
     let mut job = Setup { threads: 2, assembly: Assembly::Pairs, ..Setup::nodes(4) }.without_stream().prepare();
     for name in [FILE, STREAM] {
-        let mut file = GzEncoder::new(File::create(job.path(name)).unwrap(), Compression::default());
-        // Flushing ends a deflate block, so that even these small files have one in every slice.
-        SAMPLE.text(name).chunks(8000).for_each(|text| file.write_all(text).and_then(|()| file.flush()).unwrap());
-        file.finish().unwrap();
+        fs::write(job.path(name), in_small_blocks(SAMPLE.text(name))).unwrap();
     }
     job.start_all();
     job.await_first_team();
