@@ -29,10 +29,13 @@ impl Instructions {
         vec![Self(Set::Portable)]
     }
 
-    /// The fastest of those.
+    /// The fastest of those. With `THRESH_WITHOUT_AVX512` set it is at most AVX2, for profiles of the kernels that most hosts run.
     pub fn best() -> Self {
         static BEST: OnceLock<Instructions> = OnceLock::new();
-        *BEST.get_or_init(|| Self::available().pop().expect("the portable set is always there"))
+        *BEST.get_or_init(|| {
+            let sets = if std::env::var_os("THRESH_WITHOUT_AVX512").is_some() { 2 } else { usize::MAX };
+            Self::available().into_iter().take(sets).next_back().expect("the portable set is always there")
+        })
     }
 
     /// Whether this set includes AVX2.

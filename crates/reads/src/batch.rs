@@ -83,6 +83,11 @@ impl Batch {
         &self.bytes
     }
 
+    /// The memory that it and its clones hold.
+    pub fn heap_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&*self.tails)
+    }
+
     /// A hash of the reads and of [`Self::is_last`]. It guards against accidents, not against forgery.
     pub fn digest(&self) -> u64 {
         layout::checksum(&self.bytes).expect("a batch has a header")
@@ -99,7 +104,7 @@ impl Batch {
         let bases = fields.bases - self.tails.iter().map(|tail| tail.end - tail.start).sum::<u32>();
         let mut summary =
             SummaryBuilder::new(fields.reads, if fields.paired { fields.reads / 2 } else { 0 }, bases.into());
-        for_each_stretch(&fields, &self.tails, |span| summary.add_stretch(span.end - span.start));
+        for_each_stretch(&fields, &self.tails, |first, count| summary.add_stretches(first.end - first.start, count));
         summary.finish()
     }
 
@@ -108,7 +113,7 @@ impl Batch {
     pub fn stretches<'a>(&'a self, spans: &'a mut Vec<Range<u32>>) -> Stretches<'a> {
         let fields = self.fields();
         spans.clear();
-        for_each_stretch(&fields, &self.tails, |span| spans.push(span));
+        for_each_stretch(&fields, &self.tails, |first, count| push_stretches(spans, first, count));
         Stretches { packed: fields.packed, spans }
     }
 
@@ -171,36 +176,54 @@ fn tables_fit(fields: &Fields) -> bool {
         && gaps_end.is_some_and(|end| end <= fields.bases.into())
 }
 
+/// Appends a stretch and further ones of its length that follow it, so many in all.
+#[inline(always)]
+fn push_stretches(spans: &mut Vec<Range<u32>>, first: Range<u32>, count: u32) {
+    /// So many are written at a time. Writing too many costs less than a loop whose length cannot be predicted.
+    const AT_ONCE: u32 = 32;
+    if count == 1 {
+        return spans.push(first);
+    }
+    let (len, length) = (spans.len() + count as usize, first.end - first.start);
+    let mut start = first.start;
+    while spans.len() < len {
+        let bound = |number: u32| start.wrapping_add(number.wrapping_mul(length));
+        spans.extend((0..AT_ONCE).map(|number| bound(number)..bound(number + 1)));
+        start = bound(AT_ONCE);
+    }
+    spans.truncate(len);
+}
+
 /// Visits each run of ACGT, by merging the boundaries between reads with the runs of other letters (gaps). A gap may
-/// span several reads. Whatever lies in `tails` is left out.
-fn for_each_stretch(fields: &Fields, mut tails: &[Range<u32>], mut visit: impl FnMut(Range<u32>)) {
-    let mut visit = |span: Range<u32>| {
-        while tails.first().is_some_and(|tail| tail.end <= span.start) {
-            tails = &tails[1..];
-        }
-        let end = tails.first().map_or(span.end, |tail| tail.start.min(span.end));
-        if span.start < end {
-            visit(span.start..end);
-        }
-    };
+/// span several reads. Whatever lies in `tails` is left out. Whole reads of one length come together, as the first and their number.
+#[inline(always)]
+fn for_each_stretch(fields: &Fields, mut tails: &[Range<u32>], mut visit: impl FnMut(Range<u32>, u32)) {
     let mut gaps = Gaps::new(fields.gaps);
     let mut next_gap = || gaps.next().unwrap_or(u32::MAX..u32::MAX);
-    let mut gap = next_gap();
-    let (mut start, mut read_end) = (0, 0);
-    for [length, repeats] in Entries(fields.runs).filter(|&[length, _]| length > 0) {
-        for _ in 0..repeats {
-            read_end += length as u32;
-            while gap.start < read_end {
-                if start < gap.start {
-                    visit(start..gap.start);
+    let (mut gap, mut start, mut read_end) = (next_gap(), 0, 0);
+    for [length, repeats] in Entries(fields.runs).filter(|&[length, repeats]| length > 0 && repeats > 0) {
+        let (length, mut left) = (length as u32, repeats as u32);
+        while left > 0 {
+            let tail = tails.first().cloned().unwrap_or(u32::MAX..u32::MAX);
+            if left > 1 && start == read_end {
+                // The last read of the run is left for what follows, so that there always is one.
+                let whole = ((gap.start.min(tail.start) - start) / length).min(left - 1);
+                visit(start..start + length, whole);
+                (start, read_end, left) = (start + whole * length, read_end + whole * length, left - whole);
+            }
+            (read_end, left) = (read_end + length, left - 1);
+            tails = &tails[usize::from(tail.end == read_end)..];
+            let mut visit_part = |start: u32, end: u32| {
+                if start < end.min(tail.start) {
+                    visit(start..end.min(tail.start), 1);
                 }
-                start = gap.end;
-                gap = next_gap();
+            };
+            while gap.start < read_end {
+                visit_part(start, gap.start);
+                (start, gap) = (gap.end, next_gap());
             }
-            if start < read_end {
-                visit(start..read_end);
-                start = read_end;
-            }
+            visit_part(start, read_end);
+            start = start.max(read_end);
         }
     }
 }

@@ -86,9 +86,7 @@ impl<'a> PackedRead<'a> {
     /// Does the same as [`Self::word`], but bits beyond the read's end are those of the reads after it.
     #[inline]
     pub(crate) fn unmasked_word(&self, at: usize) -> u64 {
-        let position = self.start as usize + at;
-        let bytes = self.packed[position / 4..].first_chunk().expect("the bases are followed by padding");
-        (u128::from_le_bytes(*bytes) >> (position % 4 * 2)) as u64
+        u64::from_le(self.unmasked_words::<1>(at)[0])
     }
 
     /// So many such words, one after another and little-endian.

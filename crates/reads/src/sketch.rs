@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use foldhash::fast::FixedState;
+use thresh_dna::Instructions;
 
 use crate::sums::digest_of;
 use crate::{Batch, LONGEST_SHORT_READ, PackedRead, ReadSums};
@@ -71,13 +72,17 @@ impl Sketch {
     pub fn of(batch: &Batch, sampling: &Sampling) -> Self {
         let usual = |len: usize| (len.clamp(LEAST_LENGTH, 1 << (BASES_BITS - 1)) as u64) << (u64::BITS - BASES_BITS);
         let (mut digests, mut sampled) = (Vec::with_capacity(batch.read_count() as usize), Vec::new());
-        let sums = ReadSums::visiting(batch, |(digest, len)| {
+        let visit = |(digest, len)| {
             let is_fair = digest <= usual(len).max(sampling.most_digest);
             if is_fair || sampling.probes.contains(&digest) {
                 sampled.push((digests.len(), is_fair && len <= LONGEST_SHORT_READ));
             }
             digests.push(digest);
-        });
+        };
+        let sums = Instructions::best().run(
+            #[inline(always)]
+            || ReadSums::visiting(batch, visit),
+        );
 
         let (is_paired, most_key, mut rows) = (batch.is_paired(), usual(0).max(sampling.most_digest / 8), Vec::new());
         // Another input may have the mates apart.

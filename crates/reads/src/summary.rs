@@ -78,12 +78,13 @@ impl SummaryBuilder {
         Self { short: [0; EXACT + 1], summary: Summary { reads, pairs, bases, ..Summary::default() } }
     }
 
-    pub fn add_stretch(&mut self, length: u32) {
+    #[inline]
+    pub fn add_stretches(&mut self, length: u32, stretches: u32) {
         if let Some(count) = self.short.get_mut(length as usize) {
-            *count += 1;
+            *count += stretches;
         } else {
-            self.summary.long_count += 1;
-            self.summary.long_bases += u64::from(length);
+            self.summary.long_count += u64::from(stretches);
+            self.summary.long_bases += u64::from(stretches) * u64::from(length);
         }
     }
 

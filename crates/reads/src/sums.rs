@@ -64,6 +64,9 @@ pub(crate) fn digest_of(read: &PackedRead) -> u64 {
         product as u64 ^ (product >> 64) as u64
     };
     let (mut digest, mut at) = (ODD.wrapping_mul(read.len() as u64 + 1), 0);
+    if read.len() > 4 * 32 {
+        (digest, at) = (read.unmasked_words::<4>(0).map(u64::from_le).into_iter().fold(digest, absorb), 4 * 32);
+    }
     while at + 32 < read.len() {
         (digest, at) = (absorb(digest, read.unmasked_word(at)), at + 32);
     }

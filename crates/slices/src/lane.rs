@@ -149,6 +149,9 @@ impl<'a> LaneState<'a> {
         self.first_wrong_name = self.first_wrong_name.min(record);
         let record = self.first_wrong_name;
         self.refuse_mates(record, MateError::OutOfStep { record: record + 1, names: None });
+        if self.files.iter().any(|file| file.position.may_have_misread) {
+            self.outcome = Some(Outcome::NeedsOneReader { is_unexpected: false });
+        }
     }
 
     fn refuse_mates(&mut self, record: u64, error: MateError) {

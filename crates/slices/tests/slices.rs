@@ -505,3 +505,39 @@ fn a_reader_of_bam_needs_no_disk_of_its_own() {
     let run = job.run(&Batches::new(), u64::MAX);
     assert!(run.is_success() && run.saved() == expected, "{:?}", run.outcomes);
 }
+
+/// Slices must be long for markers to take the place of their second pass.
+#[test]
+fn long_slices_give_the_same_batches_and_a_name_that_is_taken_for_a_marker_is_left_to_one_reader() {
+    const RECORDS: usize = 40_000;
+    for (seed, member_bytes, odd_record) in [(1, usize::MAX, None), (2, 1_900_000, None), (3, usize::MAX, Some(9000))] {
+        let random = &mut Rng::with_seed(seed);
+        let file = |mate: usize| {
+            let (mut text, mut file) = (Vec::new(), Vec::new());
+            for number in 0..RECORDS {
+                let [letters, scores] = [b'A'..b'H', b'#'..b'K']
+                    .map(|bytes| String::from_iter((0..100).map(|_| char::from(random.u8(bytes.clone())))));
+                // Some of these lie beyond the place at which their slice has got its markers.
+                let is_odd = odd_record.is_some_and(|first| number >= first && number % 2500 == 0);
+                text.extend(b"@machine:run:".iter().chain(is_odd.then_some(&0xff)));
+                text.extend(format!("{number}/{mate}\n{letters}\n+\n{scores}\n").bytes());
+            }
+            for member in text.chunks(member_bytes) {
+                let mut encoder = GzBuilder::new().write(&mut file, Compression::new(1));
+                encoder.write_all(member).and_then(|()| encoder.try_finish()).unwrap();
+            }
+            file
+        };
+        let contents = Lane::Paired(1, 2).map(file);
+        let mut job = Job::new(random, vec![contents]);
+        (job.nodes, job.threads, job.batch_bytes, job.readers) = (3, 2, 1_000_000, vec![vec![0, 1, 2]]);
+        job.access_points.resize_with(job.nodes, Mutex::default);
+        let (run, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
+        if odd_record.is_none() {
+            assert!(run.is_success() && run.saved() == expected, "seed {seed}: {:?}", run.outcomes);
+        } else {
+            assert!(matches!(run.outcomes.as_deref(), Some([Outcome::NeedsOneReader { .. }])), "{:?}", run.outcomes);
+            assert!(run.saved().iter().all(|(id, batch)| *batch == expected[id] && !batch.is_last()));
+        }
+    }
+}

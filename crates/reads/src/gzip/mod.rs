@@ -18,6 +18,7 @@
 
 mod blocks;
 pub mod history;
+pub mod markers;
 pub mod slice;
 
 use std::ops::Range;
@@ -239,14 +240,13 @@ impl Ring {
         if input.is_gzip() {
             slicer.load(input.object(), range).ok()?;
             known = if self.is_first { Some(self.histories.recv().ok()?) } else { None };
-            slicer.inflate(known.as_ref(), &mut piece).ok()?;
+            slicer.inflate(known.as_ref(), false, &mut piece).ok()?;
         } else {
             slicer.decode_frames(input, range, None, &mut piece).ok()?;
         }
         let history = known.or_else(|| self.histories.recv().ok())?;
-        let [first_tail, second_tail] = slicer.tails(&piece);
-        let mut next = first_tail.to_vec();
-        history.fill_in(&mut next, second_tail);
+        let [mut next, second_tail] = slicer.tails(&piece);
+        history.fill_in(&mut next, &second_tail);
         // Sending fails only after the last slice, whose history nobody waits for.
         self.next.send(History::new(&next)).ok();
         history.fill_in(piece.with_history(), slicer.second_pass());

@@ -15,6 +15,7 @@ use sirocco::inflate::Decoder;
 
 use super::blocks::{self, Finder, PROOF_BYTES};
 use super::history::{self, HISTORY_BYTES, History};
+use super::markers::Markers;
 use crate::frames::{self, Output, Seal};
 use crate::input::Input;
 use crate::limits;
@@ -22,6 +23,8 @@ use crate::object::Object;
 use crate::slice_failure::{BEYOND_SLICE_BYTES, Failure};
 
 const GROWTH_BYTES: usize = 1 << 20;
+/// Markers are first tried after so much text, and then whenever that has doubled.
+const FIRST_MARKING_BYTES: usize = 128 << 10;
 const SEARCH_STEP_BYTES: usize = 16 << 10;
 
 /// The bounds beyond which a stream is given up as unusual.
@@ -87,7 +90,8 @@ impl Piece {
 /// One thread's decoder and buffers.
 pub struct Slicer {
     finder: Finder,
-    decoder: Box<Decoder>,
+    /// One for each pass.
+    decoders: [Box<Decoder>; 2],
     history_blocks: [Vec<u8>; 2],
     /// The bytes of the file from `compressed_offset` on, of which `held` have been read. It is not emptied for the next slice, so
     /// that it need not be zeroed again.
@@ -102,6 +106,8 @@ pub struct Slicer {
     /// members cannot copy from the history. It is empty if the history was known.
     second_text: Vec<u8>,
     second_end: usize,
+    /// They take the place of the rest of the second pass.
+    markers: Option<Markers>,
     limits: Limits,
 }
 
@@ -109,7 +115,7 @@ impl Slicer {
     pub fn new(limits: Limits) -> Self {
         Self {
             finder: Finder::new(),
-            decoder: Box::new(Decoder::new(Format::Deflate)),
+            decoders: [(); 2].map(|()| Box::new(Decoder::new(Format::Deflate))),
             history_blocks: [0, 1].map(|pass| blocks::history_block(history::made_up(pass))),
             compressed: Vec::new(),
             held: 0,
@@ -119,6 +125,7 @@ impl Slicer {
             ends_file: false,
             second_text: Vec::new(),
             second_end: 0,
+            markers: None,
             limits,
         }
     }
@@ -166,36 +173,44 @@ impl Slicer {
         (self.compressed, self.body_start, self.lead_in, self.ends_file) = (body, 0, lead_in, ends_file);
     }
 
-    /// Inflates the loaded slice into `piece`: once if its history is known, and otherwise twice. In the second case
-    /// the piece's text is wrong until [`History::fill_in`] has corrected it.
-    pub fn inflate(&mut self, known: Option<&History>, piece: &mut Piece) -> Result<(), Failure> {
-        let (lead_in, body, ends_file) = (&self.lead_in[..], &self.compressed[self.body_start..], self.ends_file);
-        let (decoder, most_bytes) = (&mut self.decoder, self.limits.text_bytes.min(limits::slice_text_bytes()));
+    /// Inflates the loaded slice into `piece`: once if its history is known, and otherwise twice, or until [`Markers`] can stand in if
+    /// it `may_mark`. The piece's text is then wrong until [`History::fill_in`] and those have corrected it.
+    pub fn inflate(&mut self, known: Option<&History>, may_mark: bool, piece: &mut Piece) -> Result<(), Failure> {
         // Input that runs out in any other slice means that its end was not really the start of a block.
-        let mut inflate =
-            |parts: &[&[u8]], text: &mut Vec<u8>, start| match inflate(decoder, parts, text, start, most_bytes) {
-                Err(Failure::CutOff) if !ends_file => Err(Failure::Unusual),
-                outcome => outcome,
-            };
-        let [first_block, second_block] = &self.history_blocks;
+        self.inflate_members(known, may_mark, piece).map_err(|it| if self.ends_file { it } else { Failure::Unusual })
+    }
+
+    fn inflate_members(&mut self, known: Option<&History>, may_mark: bool, piece: &mut Piece) -> Result<(), Failure> {
+        let (lead_in, body, ends_file) = (&self.lead_in[..], &self.compressed[self.body_start..], self.ends_file);
+        let most_bytes = self.limits.text_bytes.min(limits::slice_text_bytes());
+        let ([decoder, second_decoder], [first_block, second_block]) = (&mut self.decoders, &self.history_blocks);
         let true_block = known.map(|history| blocks::history_block(history.text()));
-        self.second_end = match known {
-            Some(_) => 0,
-            None => inflate(&[second_block, lead_in, body], &mut self.second_text, 0)?.0,
-        };
+        let mut first = Pass::new(decoder, [true_block.as_ref().unwrap_or(first_block), lead_in, body], 0, most_bytes);
+        (self.second_end, self.markers) = (0, None);
+        if known.is_none() {
+            let mut second = Pass::new(second_decoder, [second_block, lead_in, body], 0, most_bytes);
+            let mut pause = if may_mark { FIRST_MARKING_BYTES } else { usize::MAX };
+            while self.markers.is_none() && second.go_on(&mut self.second_text, pause)?.is_none() {
+                if first.go_on(&mut piece.buffer, pause)?.is_some() {
+                    return Err(Failure::Unusual);
+                }
+                self.markers = Markers::place(&mut piece.buffer, &self.second_text, pause - HISTORY_BYTES..pause);
+                pause *= 2;
+            }
+            self.second_end = self.markers.as_ref().map_or(second.end, |markers| markers.range.start);
+        }
         piece.trailers.clear();
         piece.seals.clear();
-        let first_block = true_block.as_ref().unwrap_or(first_block);
-        let (mut end, mut left) = inflate(&[first_block, lead_in, body], &mut piece.buffer, 0)?;
+        let (mut end, mut left) = first.finish(&mut piece.buffer)?;
+        self.markers.iter_mut().for_each(|markers| markers.range.end = end);
         // The input runs out after the lead-out or, at the end of the file, after a trailer.
         while ends_file || left > 0 {
-            let no_trailer = if ends_file { Failure::CutOff } else { Failure::Unusual };
-            let (trailer, after) = body[body.len() - left..].split_first_chunk::<8>().ok_or(no_trailer)?;
+            let (trailer, after) = body[body.len() - left..].split_first_chunk::<8>().ok_or(Failure::CutOff)?;
             piece.trailers.push_back((end, bytemuck::cast::<_, [u32; 2]>(*trailer).map(u32::from_le)));
             if ends_file && after.is_empty() {
                 break;
             }
-            (end, left) = inflate(&[skip_header(after)?], &mut piece.buffer, end)?;
+            (end, left) = Pass::new(decoder, [skip_header(after)?], end, most_bytes).finish(&mut piece.buffer)?;
         }
         piece.unread = HISTORY_BYTES..end;
         Ok(())
@@ -219,7 +234,7 @@ impl Slicer {
             None => begin(&mut piece.buffer, &mut history::made_up(0)),
         }
         begin(&mut self.second_text, &mut history::made_up(1));
-        self.second_end = if known.is_some() { 0 } else { HISTORY_BYTES };
+        (self.second_end, self.markers) = (if known.is_some() { 0 } else { HISTORY_BYTES }, None);
         piece.trailers.clear();
         piece.seals.clear();
         let mut output = Output { buffer: &mut piece.buffer, end: HISTORY_BYTES, seals: &mut piece.seals };
@@ -234,10 +249,24 @@ impl Slicer {
         Ok(())
     }
 
-    /// Returns the last 32 KiB of the first pass, and as much of the same positions as the second pass has.
-    pub fn tails<'a>(&'a self, piece: &'a Piece) -> [&'a [u8]; 2] {
-        let start = piece.unread.end - HISTORY_BYTES;
-        [&piece.buffer[start..piece.unread.end], self.second_pass().get(start..).unwrap_or_default()]
+    /// Returns the last 32 KiB of the first pass, and as much of the same positions as depends on the history in the second.
+    pub fn tails(&self, piece: &Piece) -> [Vec<u8>; 2] {
+        let (start, end) = (piece.unread.end - HISTORY_BYTES, piece.unread.end);
+        let mut tails = [&piece.buffer[start..end], self.second_pass().get(start..).unwrap_or_default()].map(Vec::from);
+        if let Some(markers) = &self.markers {
+            // Markers begin a whole history before the end of their member, so the second pass has none of the tail.
+            let marked = &piece.buffer[markers.within(start..end)];
+            tails[1].extend(marked);
+            for (tail, meanings) in tails.iter_mut().zip(&markers.in_passes) {
+                meanings.replace(&mut tail[..marked.len()]);
+            }
+        }
+        tails
+    }
+
+    /// The markers in the piece that was inflated last.
+    pub fn markers(&self) -> Option<&Markers> {
+        self.markers.as_ref()
     }
 
     /// Returns the text of the second pass, with its history. [`History::fill_in`] needs it to correct the piece.
@@ -272,32 +301,48 @@ impl Slicer {
     }
 }
 
-/// Inflates a deflate stream into `text` from `start` on. The stream comes in parts, and must end in the last one.
-/// Returns where its text ends, and how many bytes of the last part are left.
-fn inflate(
-    decoder: &mut Decoder,
-    parts: &[&[u8]],
-    text: &mut Vec<u8>,
+/// The inflating of one deflate stream, which comes in parts and must end in the last one.
+struct Pass<'a, const PARTS: usize> {
+    decoder: &'a mut Decoder,
+    /// What is left of each.
+    parts: [&'a [u8]; PARTS],
+    part: usize,
+    /// Where its text begins in the buffer, and where it ends so far.
     start: usize,
+    end: usize,
     most_bytes: usize,
-) -> Result<(usize, usize), Failure> {
-    decoder.reset();
-    let mut end = start;
-    for (index, mut input) in parts.iter().copied().enumerate() {
-        loop {
-            if end == text.len() {
-                text.resize(Some(end + GROWTH_BYTES).filter(|&size| size <= most_bytes).ok_or(Failure::Unusual)?, 0);
-            }
-            let progress = decoder.decompress(input, &mut text[start..], false).map_err(|_| Failure::Unusual)?;
-            (end, input) = (end + progress.output.len(), &input[progress.consumed..]);
-            if progress.done {
-                return if index + 1 == parts.len() { Ok((end, input.len())) } else { Err(Failure::Unusual) };
-            } else if !progress.full {
-                break;
-            }
-        }
+}
+
+impl<'a, const PARTS: usize> Pass<'a, PARTS> {
+    fn new(decoder: &'a mut Decoder, parts: [&'a [u8]; PARTS], start: usize, most_bytes: usize) -> Self {
+        decoder.reset();
+        Self { decoder, parts, part: 0, start, end: start, most_bytes }
     }
-    Err(Failure::CutOff)
+
+    /// Returns where the text ends, and how many bytes of the last part are left.
+    fn finish(mut self, text: &mut Vec<u8>) -> Result<(usize, usize), Failure> {
+        let left = self.go_on(text, usize::MAX)?.expect("no text is so long");
+        Ok((self.end, left))
+    }
+
+    /// Returns how many bytes of the last part are left, or `None` if the text reaches the offset `pause` before the stream ends.
+    fn go_on(&mut self, text: &mut Vec<u8>, pause: usize) -> Result<Option<usize>, Failure> {
+        while self.end < pause {
+            let input = self.parts.get_mut(self.part).ok_or(Failure::CutOff)?;
+            if self.end == text.len() {
+                let size = Some(self.end + GROWTH_BYTES).filter(|&size| size <= self.most_bytes);
+                text.resize(size.ok_or(Failure::Unusual)?, 0);
+            }
+            let room = self.start..pause.min(text.len());
+            let progress = self.decoder.decompress(input, &mut text[room], false).map_err(|_| Failure::Unusual)?;
+            (self.end, *input) = (self.end + progress.output.len(), &input[progress.consumed..]);
+            if progress.done {
+                return if self.part + 1 == PARTS { Ok(Some(input.len())) } else { Err(Failure::Unusual) };
+            }
+            self.part += usize::from(!progress.full);
+        }
+        Ok(None)
+    }
 }
 
 /// Returns what follows a member's header (RFC 1952). A header with a checksum of its own counts as unusual.

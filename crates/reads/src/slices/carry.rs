@@ -22,11 +22,11 @@ pub struct Carry {
 impl Carry {
     /// Returns the carry at the start of a file.
     pub fn at_start() -> Self {
-        Self::new(0, [&[0; HISTORY_BYTES], &[]])
+        Self::new(0, [vec![0; HISTORY_BYTES], Vec::new()])
     }
 
-    pub(super) fn new(text_bytes: u64, [first, second]: [&[u8]; 2]) -> Self {
-        Self { text_bytes, first_pass: Bytes::copy_from_slice(first), second_pass: Bytes::copy_from_slice(second) }
+    pub(super) fn new(text_bytes: u64, [first, second]: [Vec<u8>; 2]) -> Self {
+        Self { text_bytes, first_pass: first.into(), second_pass: second.into() }
     }
 
     /// Returns the carry of these slices followed by the `next` ones.

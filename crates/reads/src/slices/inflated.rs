@@ -12,6 +12,7 @@ use crc32fast::Hasher;
 use super::position::{Checksums, Crc};
 use crate::error::Cause;
 use crate::gzip::history::{HISTORY_BYTES, History};
+use crate::gzip::markers::{Markers, Meanings};
 use crate::gzip::slice::{Piece, Slicer};
 use crate::window::{Text, WINDOW_BYTES};
 
@@ -19,6 +20,7 @@ pub(super) struct InflatedText<'a> {
     piece: &'a mut Piece,
     second_pass: &'a [u8],
     history: History,
+    markers: Option<(&'a Markers, Meanings)>,
     /// The offset in the file's text at which the slice's own text starts.
     text_start: u64,
     /// How much of the piece, counted from the start of its history, has been filled in and added to the CRCs.
@@ -31,7 +33,8 @@ impl<'a> InflatedText<'a> {
     /// The `piece` has lent its buffer, which each later call must be given.
     pub fn new(slicer: &'a Slicer, piece: &'a mut Piece, buffer: &mut [u8], history: History, text_start: u64) -> Self {
         let (second_pass, member, checksums) = (slicer.second_pass(), Hasher::new(), Checksums::default());
-        let mut text = Self { piece, second_pass, history, text_start, prepared: 0, member, checksums };
+        let markers = slicer.markers().map(|markers| (markers, markers.meanings(&history)));
+        let mut text = Self { piece, second_pass, history, markers, text_start, prepared: 0, member, checksums };
         text.fill_in(buffer, HISTORY_BYTES);
         text
     }
@@ -46,6 +49,9 @@ impl<'a> InflatedText<'a> {
     fn fill_in(&mut self, buffer: &mut [u8], end: usize) {
         let second = &self.second_pass[self.prepared.min(self.second_pass.len())..end.min(self.second_pass.len())];
         self.history.fill_in(&mut buffer[self.prepared..end], second);
+        if let Some((markers, meanings)) = &self.markers {
+            meanings.replace(&mut buffer[markers.within(self.prepared..end)]);
+        }
         self.prepared = end;
     }
 

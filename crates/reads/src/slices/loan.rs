@@ -32,7 +32,7 @@ impl SliceReader {
         let slicer = self.slicer.get_or_insert_with(|| Slicer::new(LIMITS));
         slicer.take_loaded(body, loan.ends?);
         self.inflated_from = Some((loan.file_bytes, if loan.is_fastq { Format::Fastq } else { Format::Fasta }));
-        let inflated = slicer.inflate(before.map(Carry::history).as_ref(), &mut self.piece);
+        let inflated = slicer.inflate(before.map(Carry::history).as_ref(), loan.is_fastq, &mut self.piece);
         sort_failure(inflated).expect("inflating reads nothing").map(|()| self.carry(before))
     }
 }

@@ -97,12 +97,14 @@ impl Input {
 impl SliceReader {
     /// Inflates the slice for a range of a compressed file's bytes, and keeps its text for [`Self::parse`].
     ///
-    /// If the carry of all text `before` it is given, gzip takes half the time, and the result includes that carry.
+    /// If the carry of all text `before` it is given, gzip takes less time, and the result includes that carry.
     pub fn inflate(&mut self, input: &Input, range: Range<u64>, before: Option<&Carry>) -> SliceResult<Carry> {
         let slicer = self.slicer.get_or_insert_with(|| Slicer::new(LIMITS));
-        let history = before.map(Carry::history);
+        let (history, is_fastq) = (before.map(Carry::history), input.format() == Format::Fastq);
         let decoded = match input.is_gzip() {
-            true => slicer.load(input.object(), range).and_then(|()| slicer.inflate(history.as_ref(), &mut self.piece)),
+            true => slicer
+                .load(input.object(), range)
+                .and_then(|()| slicer.inflate(history.as_ref(), is_fastq, &mut self.piece)),
             false => slicer.decode_frames(input, range, history.as_ref(), &mut self.piece),
         };
         self.inflated_from = Some((input.size(), input.format()));
@@ -157,6 +159,7 @@ impl SliceReader {
         slice.summary.seals.clone_from(&self.piece.seals);
 
         let slicer = self.slicer.as_ref().expect("the slice has been inflated");
+        slice.summary.had_markers = slicer.markers().is_some();
         self.piece.lend_buffer(|piece, buffer| {
             let mut text = InflatedText::new(slicer, piece, buffer, before.history(), text_start);
             let parser = if range.is_empty() {
@@ -212,6 +215,7 @@ impl Packer {
             checksums: None,
             seals: Vec::new(),
             names: None,
+            had_markers: false,
         };
         Self { range, packing, summary, chunks: Vec::new() }
     }

@@ -42,6 +42,8 @@ pub struct SliceSummary {
     pub(super) seals: Vec<Seal>,
     /// Only an interleaved file has these.
     pub(super) names: Option<Names>,
+    /// Whether its text was inflated with [markers](crate::gzip::markers).
+    pub(super) had_markers: bool,
 }
 
 /// What the names of a slice's records say of their pairing. A slice does not know whether it begins with a second mate.
@@ -120,14 +122,17 @@ pub struct Position {
     stream_crc: u32,
     /// In an interleaved file, the hash of the latest name.
     last_name: u32,
+    /// Whether a name that is not ASCII may have been misread. Only one reader can then tell whether a name or a CRC is wrong.
+    pub may_have_misread: bool,
 }
 
 impl Position {
     /// Returns the position after the next slice.
     pub fn after(mut self, slice: &SliceSummary) -> Result<Self, SliceFailure> {
+        self.may_have_misread |= slice.had_markers;
         if let Some(Checksums { head, has_damaged_member, tail }) = slice.checksums {
             if has_damaged_member || head.is_some_and(|(crc, trailer)| !self.member.then(crc).matches(trailer)) {
-                return Err(SliceFailure::WrongChecksum);
+                return Err(if self.may_have_misread { SliceFailure::Unusual } else { SliceFailure::WrongChecksum });
             }
             self.member = if head.is_some() { tail } else { self.member.then(tail) };
         }
