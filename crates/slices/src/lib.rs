@@ -11,8 +11,8 @@
 //! 3. Each slice is parsed into chunks of packed reads. All nodes learn how many records every slice has, so all can
 //!    number the records, check the CRCs, and tell which batches are now complete in both files (`lane`).
 //! 4. Each complete batch gets an owner, chosen so that all nodes save equally much. The chunks go to the owners, which
-//!    put the mates side by side, compare their names (`batches`), and save the batches during the next superstep
-//!    (`saver`).
+//!    put the mates side by side, compare their names (`batches`), and save the batches whenever they would
+//!    otherwise wait in the next two supersteps (`saver`).
 //!
 //! The batches are byte for byte those that [`thresh_reads::Lane::for_each_batch`] makes in one process.
 //!
@@ -44,6 +44,7 @@ mod units;
 use thresh_exchange::{Result, Team};
 
 pub use crate::resume::AccessPoints;
+use crate::saver::Saver;
 use crate::superstep::Reading;
 pub use crate::task::{Node, Outcome, Task};
 
@@ -57,5 +58,5 @@ pub fn read(
     access_points: &mut AccessPoints,
     node: &dyn Node,
 ) -> Result<Vec<Outcome>> {
-    Reading::start(team, tasks, memory, access_points, node)?.run()
+    Reading::start(team, tasks, memory, access_points, node)?.run(Saver::new(team, tasks, node))
 }

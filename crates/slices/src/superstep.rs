@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::RwLock;
 use thresh_exchange::{Interrupted, Message, Result, Team};
 use thresh_reads::slices::{Carry, Chunk, Codec, SliceFailure, SliceReader, SliceSummary};
 use thresh_reads::{Cause, Input, InputError, OpenInputs};
@@ -16,12 +17,18 @@ use crate::lending::{self, Lending, Lent, lender};
 use crate::pace::Paces;
 use crate::plan::{Slice, plan};
 use crate::resume::{AccessPoint, AccessPoints};
-use crate::saver::Saver;
+use crate::saver::{Chunks, Saver};
 use crate::task::{Node, Outcome, Task, savers};
 use crate::units::Units;
 
 /// A file, as the index of its lane and its index within the lane.
 type FileId = (usize, usize);
+
+/// The carry of all text before a slice, which is `None` for an uncompressed one.
+type Before = Result<Option<Carry>, SliceFailure>;
+
+/// For some compressed files, the carry up to one of their slices. It is `None` if any of those has failed.
+type Carries = BTreeMap<FileId, Option<Carry>>;
 
 /// What this node alone has of a file.
 #[derive(Default)]
@@ -52,10 +59,8 @@ pub(crate) struct Reading<'a> {
     paces: Paces,
     lending: Option<Lending>,
     units: Units,
-    readers: Vec<SliceReader>,
     /// The ranks that save batches, each with the number of reads that it has been given so far.
     saved: BTreeMap<usize, u64>,
-    saver: Saver<'a>,
 }
 
 impl<'a> Reading<'a> {
@@ -114,7 +119,6 @@ impl<'a> Reading<'a> {
         let savers = savers(team, node);
         let lending = Lending::begin(&mut lanes, &threads, &savers);
         let saved = savers.into_iter().map(|rank| (rank, 0)).collect();
-        let (saver, (carry_holders, readers)) = (Saver::new(team, tasks, node), Default::default());
         Ok(Self {
             team,
             node,
@@ -122,39 +126,63 @@ impl<'a> Reading<'a> {
             lanes,
             local,
             inputs,
-            carry_holders,
+            carry_holders: BTreeMap::new(),
             paces: Paces::new(threads.len()),
             lending,
             threads,
             units,
-            readers,
             saved,
-            saver,
         })
     }
 
-    pub fn run(mut self) -> Result<Vec<Outcome>> {
-        let mut slices = plan(&mut self.lanes, &self.threads, &self.paces, self.units.take_bytes());
-        self.prefetch(&slices)?;
+    pub fn run(mut self, mut saver: Saver) -> Result<Vec<Outcome>> {
+        let (mut slices, mut readers) = (self.plan(), Vec::new());
+        self.team.map(self.to_prefetch(&slices), |slice| self.prefetch(slice))?;
         while self.lanes.iter().any(LaneState::is_active) {
             slices.retain(|slice| self.lanes[slice.lane].is_active());
             // Planning a superstep ahead lets its bytes be fetched from a slow disk or a file server meanwhile.
-            let next = plan(&mut self.lanes, &self.threads, &self.paces, self.units.take_bytes());
-            self.prefetch(&next)?;
-            let lending_began = Instant::now();
-            let loans = self.lend(&slices)?;
-            let (began, waited) = (Instant::now(), self.team.time_at_barriers());
-            let parsed = self.read_own(&slices, loans)?;
-            let busy = began.elapsed().saturating_sub(self.team.time_at_barriers() - waited);
-            let batches = self.add_up(&slices, parsed, [began - lending_began, busy])?;
-            let chunks = self.exchange(&batches, &next)?;
-            self.saver.enqueue(batches, chunks);
+            let next = self.plan();
+            let (batches, chunks) = self.superstep([&slices, &next], &mut readers, &saver)?;
+            saver.enqueue(batches, &chunks);
             slices = next;
         }
-        self.saver.save_all()?;
-        let refusals = self.team.all_gather(self.saver.take_refusals())?;
+        saver.save_all()?;
+        let refusals = self.team.all_gather(saver.take_refusals())?;
         self.apply_refusals(refusals.concat());
         Ok(self.lanes.into_iter().map(|lane| lane.outcome.expect("no lane is active")).collect())
+    }
+
+    fn plan(&mut self) -> Vec<Slice> {
+        plan(&mut self.lanes, &self.threads, &self.paces, self.units.take_bytes())
+    }
+
+    /// Reads the slices, and saves earlier batches in between. Returns the batches that are now complete, and the chunks of its own.
+    fn superstep(
+        &mut self,
+        [slices, next]: [&[Slice]; 2],
+        readers: &mut Vec<SliceReader>,
+        saver: &Saver,
+    ) -> Result<(Vec<CompleteBatch>, Chunks)> {
+        let (team, own, lending_began) = (self.team, self.own(slices), Instant::now());
+        let loans = self.lend(slices, saver)?;
+        let (began, waited) = (Instant::now(), team.time_at_barriers());
+        readers.resize_with(readers.len().max(own.len()), SliceReader::default);
+        if own.is_empty() {
+            saver.save_all()?;
+        }
+        let befores = self.inflate([slices, next], readers, loans, saver)?;
+        // The last batch of gzip relies on all comparisons of the supersteps before it.
+        if saver.has_comparisons() {
+            saver.save_all()?;
+        }
+        // The step begins once no thread is parsing, so none waits for this lock.
+        let this = RwLock::new(self);
+        let parse = |((slice, reader), before)| this.read().parse(slice, reader, before);
+        saver.map_save_and_step(own.into_iter().zip(readers).zip(befores).collect(), parse, |parsed| {
+            let (mut this, busy) = (this.write(), began.elapsed().saturating_sub(team.time_at_barriers() - waited));
+            let batches = this.add_up(slices, parsed, saver, [began - lending_began, busy])?;
+            this.exchange(&batches, next).map(|chunks| (batches, chunks))
+        })
     }
 
     fn own<'s>(&self, slices: &'s [Slice]) -> Vec<&'s Slice> {
@@ -174,12 +202,13 @@ impl<'a> Reading<'a> {
     }
 
     /// Uncompressed files are left out, because they are read past the page cache where that is faster.
-    fn prefetch(&self, slices: &[Slice]) -> Result<()> {
+    fn to_prefetch<'s>(&self, slices: &'s [Slice]) -> Vec<&'s Slice> {
         let is_read_here = |slice: &&Slice| lender(&self.lanes, slice).unwrap_or(slice.rank) == self.team.rank();
-        for slice in slices.iter().filter(is_read_here).filter(|slice| self.is_compressed(slice)) {
-            self.input(slice)?.prefetch(slice.range.clone());
-        }
-        Ok(())
+        slices.iter().filter(is_read_here).filter(|slice| self.is_compressed(slice)).collect()
+    }
+
+    fn prefetch(&self, slice: &Slice) -> Result<()> {
+        self.input(slice).map(|input| input.prefetch(slice.range.clone()))
     }
 
     fn unreadable(&self, slice: &Slice, error: io::Error) -> Interrupted {
@@ -188,7 +217,7 @@ impl<'a> Reading<'a> {
     }
 
     /// Gives what has been lent to this node for each of its slices. It saves its batches while it waits.
-    fn lend(&self, slices: &[Slice]) -> Result<Vec<Option<Lent>>> {
+    fn lend(&self, slices: &[Slice], saver: &Saver) -> Result<Vec<Option<Lent>>> {
         let (team, mut loans) = (self.team, BTreeMap::new());
         if slices.iter().any(|slice| lender(&self.lanes, slice).is_some()) {
             let own =
@@ -204,21 +233,25 @@ impl<'a> Reading<'a> {
                 };
                 team.for_each(own.len(), SliceReader::default, lend)?;
                 post.end()?;
-                self.saver.map_and_save(Vec::<()>::new(), Ok).map(drop)
+                saver.save_all()
             })?)?;
         }
         Ok((0..slices.len()).filter(|&it| slices[it].rank == team.rank()).map(|it| loans.remove(&it)).collect())
     }
 
-    /// Inflates and parses this node's slices, and saves the batches of the superstep before in between.
-    fn read_own(&mut self, slices: &[Slice], loans: Vec<Option<Lent>>) -> Result<Vec<Parsed>> {
-        let (own, mut readers) = (self.own(slices), std::mem::take(&mut self.readers));
-        readers.resize_with(readers.len().max(own.len()), SliceReader::default);
-        if own.is_empty() {
-            self.saver.save_all()?;
-        }
-        let to_inflate = own.iter().zip(&mut readers).zip(loans).filter(|((slice, _), _)| self.is_compressed(slice));
-        let inflate = |((&slice, reader), loan): ((&&Slice, &mut SliceReader), Option<Lent>)| {
+    /// Inflates this node's compressed slices, and asks for the bytes of the `next`. Returns what lies before each of its slices.
+    fn inflate(
+        &mut self,
+        [slices, next]: [&[Slice]; 2],
+        readers: &mut [SliceReader],
+        loans: Vec<Option<Lent>>,
+        saver: &Saver,
+    ) -> Result<Vec<Before>> {
+        let own = self.own(slices).into_iter().zip(readers).zip(loans);
+        let (own, ahead) = (Vec::from_iter(own.filter(|((it, _), _)| self.is_compressed(it))), self.to_prefetch(next));
+        // The system allocates pages for them at once, which is too much work for one thread.
+        self.team.map(ahead, |slice| self.prefetch(slice))?;
+        let inflate = |((slice, reader), loan): ((&Slice, &mut SliceReader), Option<Lent>)| {
             let before = self.local[slice.lane][slice.file].carry.as_ref().filter(|_| slice.is_first);
             if let Some((loan, body)) = loan {
                 return Ok(reader.inflate_lent(loan, body, before));
@@ -226,42 +259,30 @@ impl<'a> Reading<'a> {
             let carry = reader.inflate(&*self.input(slice)?, slice.range.clone(), before);
             carry.map_err(|error| self.unreadable(slice, error))
         };
-        let scan = |carries| self.scan(slices, carries);
-        let (befores, afters) = self.saver.map_and_step(to_inflate.collect(), inflate, scan)?;
-
-        let to_parse = own.iter().zip(&mut readers).zip(befores);
-        let parsed = self.saver.map_and_save(to_parse.collect(), |((&slice, reader), before)| {
-            let packing = self.lanes[slice.lane].packing(slice.file);
-            let outcome = match &before {
-                Ok(Some(before)) => reader.parse_inflated(slice.range.end, before, packing),
-                Ok(None) => reader.parse(&*self.input(slice)?, slice.range.clone(), None, packing),
-                Err(failure) => Ok(Err(*failure)),
-            };
-            self.node.note_progress();
-            if lender(&self.lanes, slice).is_none() {
-                self.node.ensure_unmodified(slice.lane)?;
-            }
-            Ok(Parsed {
-                before: before.ok().flatten(),
-                outcome: outcome.map_err(|error| self.unreadable(slice, error))?,
-            })
-        })?;
-        self.saver.save_all()?;
-        self.readers = readers;
+        let (befores, afters) = saver.map_and_step(own, inflate, |carries| self.scan(slices, carries))?;
         for ((lane, file), after) in afters {
             self.local[lane][file].carry = after;
         }
-        Ok(parsed)
+        Ok(befores)
     }
 
-    /// Takes the carries of this node's compressed slices. Returns the carry of all text before each of its slices, which is
-    /// `None` for an uncompressed one, and for each compressed file the carry up to the end of this node's last slice.
-    #[allow(clippy::type_complexity, reason = "the comment explains both halves")]
-    fn scan(
-        &self,
-        slices: &[Slice],
-        carries: Vec<Result<Carry, SliceFailure>>,
-    ) -> Result<(Vec<Result<Option<Carry>, SliceFailure>>, BTreeMap<FileId, Option<Carry>>)> {
+    fn parse(&self, slice: &Slice, reader: &mut SliceReader, before: Before) -> Result<Parsed> {
+        let packing = self.lanes[slice.lane].packing(slice.file);
+        let outcome = match &before {
+            Ok(Some(before)) => reader.parse_inflated(slice.range.end, before, packing),
+            Ok(None) => reader.parse(&*self.input(slice)?, slice.range.clone(), None, packing),
+            Err(failure) => Ok(Err(*failure)),
+        };
+        self.node.note_progress();
+        if lender(&self.lanes, slice).is_none() {
+            self.node.ensure_unmodified(slice.lane)?;
+        }
+        Ok(Parsed { before: before.ok().flatten(), outcome: outcome.map_err(|error| self.unreadable(slice, error))? })
+    }
+
+    /// Takes the carries of this node's compressed slices. Returns what lies before each of its slices, and for each
+    /// compressed file the carry up to the end of this node's last slice.
+    fn scan(&self, slices: &[Slice], carries: Vec<Result<Carry, SliceFailure>>) -> Result<(Vec<Before>, Carries)> {
         // In the scan, `None` stands for slices of which one has failed.
         let then = |a: &Option<Carry>, b: &Option<Carry>| Some(a.as_ref()?.then(b.as_ref()?));
         let changes_rank =
@@ -297,16 +318,18 @@ impl<'a> Reading<'a> {
         &mut self,
         slices: &[Slice],
         parsed: Vec<Parsed>,
+        saver: &Saver,
         [lend, busy]: [Duration; 2],
     ) -> Result<Vec<CompleteBatch>> {
         let summary =
             |parsed: &Parsed| parsed.outcome.as_ref().map(|(summary, _)| summary.clone()).map_err(|&failure| failure);
         let own = (
             parsed.iter().map(summary).collect::<Vec<_>>(),
-            self.saver.take_refusals(),
+            (saver.first_unfinished(), saver.take_refusals()),
             ((!parsed.is_empty()).then_some(busy), self.lending.as_ref().map(|_| lend)),
         );
-        let (summaries, refusals, times): (Vec<_>, Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().collect();
+        let (summaries, savings, times): (Vec<_>, Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().collect();
+        let (unfinished, refusals): (Vec<_>, Vec<_>) = savings.into_iter().unzip();
         let (busy, lends): (Vec<_>, Vec<_>) = times.into_iter().unzip();
         // The time that smaller slices take says nothing of a node.
         if !self.units.are_tiny() {
@@ -344,9 +367,10 @@ impl<'a> Reading<'a> {
             }
         }
 
-        let mut batches = Vec::new();
+        let (mut batches, mut made) = (Vec::new(), Vec::from_iter(self.lanes.iter().map(|lane| lane.next_ordinal)));
+        unfinished.concat().into_iter().for_each(|(lane, ordinal)| made[lane] = ordinal.min(made[lane]));
         for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| lane.is_active()) {
-            self.access_points.note_made(lane.task.id, lane.next_ordinal);
+            self.access_points.note_made(lane.task.id, made[index]);
             batches.extend(lane.take_complete(index, |ordinal| !self.node.is_missing(index, ordinal)));
         }
         batches
@@ -372,7 +396,7 @@ impl<'a> Reading<'a> {
 
     /// Sends chunks to the owners of the batches, and each carry to the rank that reads its file's `next` slice.
     /// Returns the chunks for this node's batches, in order for each file.
-    fn exchange(&mut self, batches: &[CompleteBatch], next: &[Slice]) -> Result<BTreeMap<FileId, Vec<NumberedChunk>>> {
+    fn exchange(&mut self, batches: &[CompleteBatch], next: &[Slice]) -> Result<Chunks> {
         let (rank, mut chunks, mut outgoing) = (self.team.rank(), BTreeMap::<FileId, Vec<_>>::new(), BTreeMap::new());
         for (batch, file) in batches.iter().flat_map(|batch| [(batch, 0), (batch, 1)]) {
             for chunk in overlapping(&self.local[batch.lane][file].chunks, &batch.records) {

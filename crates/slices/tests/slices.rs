@@ -523,7 +523,7 @@ fn long_slices_give_the_same_batches_and_a_name_that_is_taken_for_a_marker_is_le
                 text.extend(format!("{number}/{mate}\n{letters}\n+\n{scores}\n").bytes());
             }
             for member in text.chunks(member_bytes) {
-                let mut encoder = GzBuilder::new().write(&mut file, Compression::new(1));
+                let mut encoder = GzBuilder::new().write(&mut file, Compression::new(2));
                 encoder.write_all(member).and_then(|()| encoder.try_finish()).unwrap();
             }
             file
