@@ -8,6 +8,7 @@
 
 use std::ops::Range;
 use std::ptr::{self, NonNull};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
 
@@ -147,11 +148,32 @@ pub struct Surplus {
 }
 
 impl Surplus {
-    /// Gives the pages to the system, which interrupts all other threads for each range.
+    /// Gives the pages to the system, which interrupts all other threads for each call.
     pub fn release(mut self) -> Self {
-        self.released = self.ranges[..self.count].iter().take_while(|&&(start, len)| discard(start, len)).count();
+        let ranges = &self.ranges[..self.count];
+        self.released = match ranges.len() > 1 && discard_together(ranges) {
+            true => ranges.len(),
+            false => ranges.iter().take_while(|&&(start, len)| discard(start, len)).count(),
+        };
         self
     }
+}
+
+/// Does what [`discard`] does for several ranges in one call, which Linux allows from 6.15 on. It is not tried again once it has failed.
+fn discard_together(ranges: &[(u64, u64)]) -> bool {
+    const PIDFD_SELF: libc::c_int = -10000;
+    static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+    let mut vectors = [libc::iovec { iov_base: ptr::null_mut(), iov_len: 0 }; SURPLUS_RANGES];
+    for (vector, &(start, len)) in vectors.iter_mut().zip(ranges) {
+        (vector.iov_base, vector.iov_len) = (ptr::with_exposed_provenance_mut(start as usize), len as usize);
+    }
+    // SAFETY: no block lies in the ranges, and the call reads only so many vectors.
+    let call = || unsafe {
+        libc::syscall(libc::SYS_process_madvise, PIDFD_SELF, vectors.as_ptr(), ranges.len(), libc::MADV_DONTNEED, 0)
+    };
+    let is_done = !HAS_FAILED.load(Relaxed) && call() as u64 == ranges.iter().map(|&(_, len)| len).sum::<u64>();
+    HAS_FAILED.fetch_or(!is_done, Relaxed);
+    is_done
 }
 
 fn pointer(address: u64) -> Option<NonNull<u8>> {
