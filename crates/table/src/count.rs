@@ -296,7 +296,7 @@ impl<const W: usize> Counter<W> {
 /// first, so that each of the others is mostly found in one piece.
 #[inline(always)]
 fn list_of(header: Header) -> usize {
-    2 * header.partition() + usize::from(!header.is_whole())
+    2 * header.partition() + usize::from(!(header.foreign()[0] & header.foreign()[1]))
 }
 
 /// Appends a record with its weight, and once more as [`Weight::CARRIED`] if it has that flag.

@@ -55,12 +55,6 @@ impl Header {
         [self.0 & 64 != 0, self.0 & 128 != 0]
     }
 
-    /// Whether no end of a read has cut the super-k-mer short.
-    #[inline(always)]
-    pub fn is_whole(self) -> bool {
-        self.foreign()[0] & self.foreign()[1]
-    }
-
     #[inline(always)]
     pub fn partition(self) -> usize {
         usize::from(self.0 >> 8)

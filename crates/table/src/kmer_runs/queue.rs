@@ -1,7 +1,6 @@
 //! The next few thousand records of a partition, with most of the equal ones merged.
 //!
 //! Merging a record costs a third of counting it. It need not be complete, so each hash has one slot, and there is no branch.
-//! The records that a read's end has cut short come last. Few of them are equal unless they are very many, so they are not merged.
 
 use std::hint::select_unpredictable;
 
@@ -13,10 +12,6 @@ use crate::record::{HEADER_BASES, READ_AHEAD, Record, RecordSlice};
 use crate::weight::Weight;
 
 const RECORDS: usize = 1 << 12;
-/// Those that are not merged are read a few at a time, so that they stay in the first-level cache.
-const UNMERGED_RECORDS: usize = 256;
-/// All records are merged in a partition with more bytes than this, which mostly holds a repeat.
-const MOST_UNMERGED_BYTES: usize = 512 << 10;
 const SLOT_BITS: u32 = 13;
 /// This is added to the number of a record that has turned out not to be equal.
 const DIFFERS: u16 = RECORDS as u16;
@@ -57,11 +52,7 @@ impl Queue {
     #[inline(always)]
     pub fn take<const W: usize>(&mut self, records: RecordSlice, most: usize) -> &[Rest] {
         if self.waiting.is_empty() {
-            let is_whole = self.offset < records.len() && records.entry(self.offset).header.is_whole();
-            match is_whole || records.len() > MOST_UNMERGED_BYTES {
-                true => self.read_and_merge::<W>(records),
-                false => self.read(records),
-            }
+            self.read::<W>(records);
         }
         let first = self.waiting.start;
         self.waiting.start = self.waiting.end.min(first + most);
@@ -69,24 +60,10 @@ impl Queue {
     }
 
     #[inline(always)]
-    fn read(&mut self, records: RecordSlice) {
-        let (mut offset, mut len, mut kmers) = (self.offset, 0, 0);
-        while offset < records.len() && len < UNMERGED_RECORDS {
-            let entry = records.entry(offset);
-            self.records[len] = Rest::new(entry);
-            (offset, len, kmers) = (entry.end, len + 1, kmers + entry.header.kmers());
-        }
-        (self.waiting, self.offset, self.inserts) = (0..len, offset, self.inserts + len + kmers);
-    }
-
-    #[inline(always)]
-    fn read_and_merge<const W: usize>(&mut self, records: RecordSlice) {
-        let (mut offset, mut len, merges_all) = (self.offset, 0, records.len() > MOST_UNMERGED_BYTES);
+    fn read<const W: usize>(&mut self, records: RecordSlice) {
+        let (mut offset, mut len) = (self.offset, 0);
         while offset < records.len() && len < RECORDS {
             let entry = records.entry(offset);
-            if !(merges_all | entry.header.is_whole()) {
-                break;
-            }
             let record: Record<W> = records.record(entry);
             let slot = &mut self.slots[(hash(&record) >> (64 - SLOT_BITS)) as usize];
             let earlier = std::mem::replace(slot, len as u16);

@@ -240,7 +240,6 @@ impl<const W: usize> Table<'_, W> {
             }
         }
         *self.len += kmers + 1;
-        (0..8).for_each(|line| prefetch(self.rises.as_ptr().wrapping_add(*self.len + 128 + 8 * line)));
         self.count(rest, rest.weight, first_junction, kmers);
         rest.has_left_a_run = false;
     }
