@@ -43,6 +43,14 @@ impl Allowance {
 pub(crate) struct Kept {
     allowance: Arc<Allowance>,
     state: Mutex<State>,
+    /// Each [`Pledge`] has a reference to this.
+    pledges: Arc<()>,
+}
+
+/// While this lasts, its link keeps as much as any link may, and the others make room. It covers the round trip between the
+/// consent to a new connection and the move, during which the old one may still take frames.
+pub(crate) struct Pledge {
+    _counted: Arc<()>,
 }
 
 #[derive(Default)]
@@ -72,7 +80,7 @@ fn precedes(number: u32, other: u32) -> bool {
 
 impl Kept {
     pub fn new(allowance: Arc<Allowance>) -> Self {
-        Self { allowance, state: Mutex::default() }
+        Self { allowance, state: Mutex::default(), pledges: Arc::default() }
     }
 
     /// Takes the link's next frame.
@@ -81,9 +89,8 @@ impl Kept {
         state.bytes += frame.capacity();
         state.frames.push_back(frame);
         let Allowance { common, common_used, .. } = &*self.allowance;
-        while self.settle(&mut state) > 0
-            && (common_used.load(Relaxed) > common.load(Relaxed) || state.bytes > MOST_BYTES)
-        {
+        let must_yield = || common_used.load(Relaxed) > common.load(Relaxed) && Arc::strong_count(&self.pledges) == 1;
+        while self.settle(&mut state) > 0 && (must_yield() || state.bytes > MOST_BYTES) {
             state.forget_oldest();
         }
     }
@@ -98,6 +105,13 @@ impl Kept {
             }
             self.settle(&mut state);
         }
+    }
+
+    /// Promises to keep all that follows the frames that the peer has `received`, unless some of it has been forgotten.
+    pub fn pledge(&self, received: u32) -> Option<Pledge> {
+        let pledge = Pledge { _counted: self.pledges.clone() };
+        self.acknowledge(received);
+        self.unacknowledged().map(|_| pledge)
     }
 
     /// All frames that the peer may lack, unless some have been forgotten.
@@ -138,5 +152,17 @@ mod tests {
         assert_eq!(numbers(&greedy), Some((9..40).collect()));
         [39, 20].into_iter().for_each(|received| greedy.acknowledge(received));
         assert_eq!((numbers(&greedy), allowance.common_used.load(Relaxed)), (Some(vec![39]), 0));
+    }
+
+    #[test]
+    fn what_is_written_between_a_pledge_and_its_end_is_kept_though_there_is_no_room() {
+        let kept = Kept::new(Arc::default());
+        let push = |count| (0..count).for_each(|_| kept.push(Arc::new(vec![0; LEAST_BYTES])));
+        let pledge = kept.pledge(0);
+        push(5);
+        assert_eq!(kept.unacknowledged().map(|frames| frames.len()), Some(5));
+        drop(pledge);
+        push(1);
+        assert!(kept.pledge(0).is_none() && kept.pledge(5).is_some());
     }
 }

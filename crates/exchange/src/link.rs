@@ -16,6 +16,7 @@ use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, timeout};
 
 use crate::frame::{self, Envelope, Frame, Kind};
+use crate::kept::Pledge;
 use crate::outgoing::Outgoing;
 use crate::remainders::Mark;
 use crate::renewal::{self, Generation};
@@ -61,7 +62,7 @@ pub(crate) struct Half<S> {
 }
 
 pub(crate) type ReadHalf = Half<tokio::io::ReadHalf<Box<dyn Connection>>>;
-pub(crate) type WriteHalf = Half<tokio::io::WriteHalf<Box<dyn Connection>>>;
+pub(crate) type WriteHalf = Half<(tokio::io::WriteHalf<Box<dyn Connection>>, Pledge)>;
 
 /// Hands new connections to the two tasks. If it is dropped, they make do with what they have.
 pub(crate) struct Halves {
@@ -109,12 +110,12 @@ impl Link {
     async fn write_frames(
         &self,
         writer: &Mutex<Writer>,
-        new_stream: Option<impl AsyncWrite + Send + 'static>,
+        new_stream: Option<(impl AsyncWrite + Send + 'static, Pledge)>,
         queue: &mut mpsc::UnboundedReceiver<Outgoing>,
         taken: &mut Option<Outgoing>,
     ) -> io::Result<Infallible> {
         let port = &self.switch.ports[self.port];
-        if let Some(stream) = new_stream {
+        if let Some((stream, _pledge)) = new_stream {
             writer.lock().await.resume(stream, || port.transit.stamp()).await?;
             // The peer waits for the first bytes.
             port.ping();

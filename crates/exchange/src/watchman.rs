@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::frame::{self, Frame, Kind, Stamp};
+use crate::kept::Pledge;
 use crate::link::{Halves, PINGS_PER_TIMEOUT, ReadHalf, WriteHalf};
 use crate::renewal::{Dialler, Event, Generation, Request, Wire};
 use crate::switch::{Port, Switch};
@@ -41,9 +42,9 @@ enum Outcome {
     /// It has been reached, but one of the two has not kept enough, or it has no such team.
     Declined,
     /// It has answered a dial, and waits for the first bytes.
-    Offered(Wire),
+    Offered(Wire, Pledge),
     /// It has dialled, and has moved.
-    Taken(Wire),
+    Taken(Wire, Pledge),
 }
 
 pub(crate) struct Watchman {
@@ -188,16 +189,24 @@ impl Watchman {
                     self.note(port, "is waited for, since the node answers", trouble);
                 }
             }
-            (Outcome::Offered(wire), Some(trouble)) => self.move_to(port, generation, wire, trouble),
-            (Outcome::Taken(wire), _) => {
-                self.move_to(port, generation, wire, trouble.as_deref().unwrap_or("the other end asked for it"));
+            (Outcome::Offered(wire, pledge), Some(trouble)) => self.move_to(port, generation, wire, pledge, trouble),
+            (Outcome::Taken(wire, pledge), _) => {
+                let why = trouble.as_deref().unwrap_or("the other end asked for it");
+                self.move_to(port, generation, wire, pledge, why);
             }
-            (Outcome::Failed(_), _) | (Outcome::Declined | Outcome::Offered(_), None) => {}
+            (Outcome::Failed(_), _) | (Outcome::Declined | Outcome::Offered(..), None) => {}
         }
         Ok(())
     }
 
-    fn move_to(&mut self, port: usize, generation: Generation, Wire { stream, kernel }: Wire, why: &str) {
+    fn move_to(
+        &mut self,
+        port: usize,
+        generation: Generation,
+        Wire { stream, kernel }: Wire,
+        pledge: Pledge,
+        why: &str,
+    ) {
         self.note(port, "was replaced", why);
         *self.switch.ports[port].kernel.lock() = kernel;
         let (link, halves) = &mut self.links[port];
@@ -205,7 +214,7 @@ impl Watchman {
         let (reader, writer) = tokio::io::split(stream);
         // A task that has ended has interrupted the team.
         let _ = halves.readers.send(ReadHalf { generation, stream: reader });
-        let _ = halves.writers.send(WriteHalf { generation, stream: writer });
+        let _ = halves.writers.send(WriteHalf { generation, stream: (writer, pledge) });
     }
 
     fn note(&self, port: usize, fate: &str, why: &str) {
@@ -215,32 +224,26 @@ impl Watchman {
     }
 }
 
-fn has_kept_enough(port: &Port, received: u32) -> bool {
-    port.kept.as_ref().is_some_and(|kept| {
-        kept.acknowledge(received);
-        kept.unacknowledged().is_some()
-    })
+fn pledge(port: &Port, received: u32) -> Option<Pledge> {
+    port.kept.as_ref()?.pledge(received)
 }
 
 /// The answer is a ping that the dialler has had before, so it does no harm if it comes twice.
 async fn answer(port: &Port, request: Request, Wire { mut stream, kernel }: Wire) -> io::Result<Outcome> {
-    if !has_kept_enough(port, request.received) {
-        return Ok(Outcome::Declined);
-    }
+    let Some(pledge) = pledge(port, request.received) else { return Ok(Outcome::Declined) };
     let (mut ping, stamp) = (frame::begin(0), Stamp { least_delay: None, ..port.transit.stamp() });
     frame::seal(&mut ping, frame::OVERHEAD, request.received.wrapping_sub(1), 0, Kind::Ping, stamp);
     stream.write_all(&ping).await?;
     stream.flush().await?;
     let first = stream.read_u8().await?;
     let (reader, writer) = tokio::io::split(stream);
-    Ok(Outcome::Taken(Wire { stream: Box::new(tokio::io::join(Cursor::new([first]).chain(reader), writer)), kernel }))
+    let stream = Box::new(tokio::io::join(Cursor::new([first]).chain(reader), writer));
+    Ok(Outcome::Taken(Wire { stream, kernel }, pledge))
 }
 
 async fn hear_answer(port: &Port, mut wire: Wire) -> io::Result<Outcome> {
     let mut ping = [0; frame::OVERHEAD];
     let answer = wire.stream.read_exact(&mut ping).await.ok().and_then(|_| Frame::parse(&ping[frame::PREFIX..]));
-    Ok(match answer {
-        Some(answer) if has_kept_enough(port, answer.stamp.received) => Outcome::Offered(wire),
-        _ => Outcome::Declined,
-    })
+    let pledge = answer.and_then(|answer| pledge(port, answer.stamp.received));
+    Ok(pledge.map_or(Outcome::Declined, |pledge| Outcome::Offered(wire, pledge)))
 }
