@@ -128,6 +128,13 @@ impl Grid {
         (1..=count).map(move |part| (rank + part * size / (WATCHERS + 1)) % size)
     }
 
+    /// The part of the usual time after which `from` pings its idle link to `to`. All links fall idle together, at the end of a
+    /// step. In a team of 1,000, their pings would then come in bursts that hold a step up for seconds.
+    pub(crate) fn part_of_ping_interval(&self, from: usize, to: usize) -> f64 {
+        let distance = self.for_remainders().map_or(0, |_| (to + self.size - from) % self.size);
+        1.0 - distance as f64 / (4 * self.size) as f64
+    }
+
     /// The node to which `from` hands a message for `to`.
     pub(crate) fn next(&self, from: usize, to: usize) -> usize {
         let column = to % self.columns;

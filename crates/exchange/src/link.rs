@@ -120,8 +120,7 @@ impl Link {
             // The peer waits for the first bytes.
             port.ping();
         }
-        let is_watched = self.switch.grid.watchers(self.switch.rank).any(|watcher| watcher == port.peer);
-        let interval = self.link_timeout / if is_watched { WATCHED_PINGS_PER_TIMEOUT } else { PINGS_PER_TIMEOUT };
+        let interval = self.ping_interval();
         let mut ends_step = false;
         loop {
             let idle = if self.pings_tails && ends_step { TAIL_PING_DELAY } else { interval };
@@ -146,6 +145,14 @@ impl Link {
             }
             writer.write(&mut outgoing, port.transit.stamp()).await?;
         }
+    }
+
+    fn ping_interval(&self) -> Duration {
+        let (grid, rank, peer) = (self.switch.grid, self.switch.rank, self.switch.ports[self.port].peer);
+        if grid.watchers(rank).any(|watcher| watcher == peer) {
+            return self.link_timeout / WATCHED_PINGS_PER_TIMEOUT;
+        }
+        (self.link_timeout / PINGS_PER_TIMEOUT).mul_f64(grid.part_of_ping_interval(rank, peer))
     }
 
     /// Reports a broken connection, and waits for the next. The watchman interrupts the team if there is to be none.
@@ -370,6 +377,19 @@ mod tests {
         frame::seal(&mut ping, frame::OVERHEAD, 0, 0, Kind::Ping, Default::default());
         far.write_all(&ping).await.unwrap();
         assert!(matches!(timeout(limit * 9 / 8, team.interruption()).await, Ok(Interrupted::Link { peer: 1, .. })));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_idle_links_of_a_large_team_are_pinged_one_after_another_and_none_late() {
+        let (near, far): (Vec<_>, Vec<_>) = (1..100).map(|_| tokio::io::duplex(1024)).unzip();
+        let (setup, began) = (first_of(100, true), Instant::now());
+        let (interval, _team) = (setup.link_timeout / PINGS_PER_TIMEOUT, Team::new(setup, near));
+        let first_ping =
+            |mut far: tokio::io::DuplexStream| async move { (far.read_u8().await.map(|_| began.elapsed()), far) };
+        let pinged = JoinSet::from_iter(far.into_iter().map(first_ping)).join_all().await;
+        let seconds =
+            std::collections::BTreeSet::from_iter(pinged.iter().map(|(it, _)| it.as_ref().unwrap().as_secs()));
+        assert!(seconds.len() > 90 && seconds.last() <= Some(&interval.as_secs()), "{seconds:?}");
     }
 
     #[test]

@@ -132,7 +132,8 @@ impl Watchman {
         // A peer writes nothing until it has all its links.
         let since_met = || self.switch.met.get().map_or(Duration::ZERO, |met| met.elapsed());
         let silence = if inflow.frames == 0 { inflow.silence.min(since_met()) } else { inflow.silence };
-        if silence > self.link_timeout / PINGS_PER_TIMEOUT + 2 * ROUND {
+        let interval = self.link_timeout / PINGS_PER_TIMEOUT;
+        if silence > interval + (interval / 4).max(2 * ROUND) {
             Some(format!("it was silent for {silence:.1?}"))
         } else {
             self.switch.ports[port]
