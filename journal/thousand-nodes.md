@@ -94,4 +94,4 @@ was as large as the largest answer, a thousand times over. Each node also chose 
 | Again | 4.7 | 22.8 | 4.9 | 84 MiB |
 
 So the 96 MiB are met, and **the 3.5 is still missed**, by more as 8 nodes get faster. Starting takes 3.2 s and ending 3.4, which alone is 1.4 times the job on 8 nodes.
-The rest is the cost of each frame, spread over all steps. A first packet that the network delays, to a peer that has long been silent, has not been dealt with.
+The rest is the cost of each frame, spread over all steps. [On separate hosts](a-thousand-hosts.md), other things grow.
