@@ -190,6 +190,34 @@ fn a_folded_chromosome_is_joined_across_its_gap_and_not_at_its_telomeres() {
     assert_eq!(whole_chromosomes(&sample, &result).len(), 6);
 }
 
+/// The chromosomes that each scaffold has more than so many bases of.
+fn long_parts(sample: &Sample, library: Vec<Batch>, least: usize) -> Vec<Vec<usize>> {
+    let given = thresh_reference::Given { libraries: vec![library], ..Default::default() };
+    let result = reference::scaffold(&sample.contigs, &given, Bounds::USUAL, &Options::DEFAULT);
+    let long = |(name, bases, _): Component| (bases.len() > least).then(|| sample.origins[&name][0].chromosome);
+    let parts = scaffolds(sample, &result).into_iter().map(|it| Vec::from_iter(it.1.into_iter().filter_map(long)));
+    parts.filter(|it| !it.is_empty()).collect()
+}
+
+#[test]
+fn a_collapsed_duplication_does_not_fuse_the_chromosomes_of_its_copies() {
+    let mut sample = Sample::new(15, &[1_500_000; 5], 1_500_000..1_500_001);
+    sample.collapse(60_000);
+    let library = sample.hic(110_000);
+    let mut found = long_parts(&sample, library, 60_000);
+    found.sort();
+    assert_eq!(found, [[0], [1], [2], [3], [4]]);
+}
+
+#[test]
+fn a_few_misplaced_pairs_join_nothing_if_contacts_are_few() {
+    let mut sample = Sample::new(16, &[600_000; 8], 600_000..600_001);
+    let at = |chromosome: usize, place: usize| sample.chromosomes[chromosome][place..][..100].to_vec();
+    let misplaced = Batch::from_pairs((1..=9).map(|it| [at(0, 600_000 - 1500 * it), at(1, 1000 * it)]), false);
+    let library = [sample.hic(5000), vec![misplaced]].concat();
+    assert_eq!(long_parts(&sample, library, 0).len(), 8);
+}
+
 #[test]
 fn a_relative_orders_the_contigs_and_lists_one_that_disagrees() {
     let mut sample = usual_sample(4);

@@ -86,6 +86,18 @@ impl Sample {
         }
     }
 
+    /// Begins the second chromosome with a copy of so many of the last bases of the first. Each was one contig, and one new contig
+    /// stands for both copies.
+    pub fn collapse(&mut self, len: usize) {
+        let start = self.chromosomes[0].len() - len;
+        let copy = self.chromosomes[0][start..].to_vec();
+        self.chromosomes[1][..len].copy_from_slice(&copy);
+        self.contigs.retain(|(name, _)| self.origins[name][0].chromosome > 1);
+        for (chromosome, bases) in [(0, 0..start), (0, start..start + len), (1, len..self.chromosomes[1].len())] {
+            self.add_contig(vec![Origin { chromosome, bases, is_reversed: false }]);
+        }
+    }
+
     /// Gives every third contig a run in lower case, one of N and an IUPAC letter, and adds a sequence without letters.
     pub fn mark_letters(&mut self) {
         for (_, letters) in self.contigs.iter_mut().step_by(3) {

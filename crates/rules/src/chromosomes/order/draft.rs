@@ -1,4 +1,4 @@
-//! What a draft of all chromosomes says about their tips, and about the contacts between them.
+//! What a draft of all chromosomes says about their tips.
 //!
 //! The telomeres of all chromosomes lie together, and the two of one touch as if they were joined. But they also touch the tips of the
 //! other chromosomes, which the two sides of an array do not.
@@ -23,25 +23,13 @@ pub(super) struct Draft {
     /// The length of each that is taken for a chromosome.
     lens: Vec<Option<i64>>,
     typical_len: i64,
-    /// The rate of the contacts between those.
-    pub background: f64,
 }
 
 impl Layout<'_> {
-    /// Gives none unless there are several chromosomes.
-    pub(super) fn draft(&self) -> Option<Draft> {
-        let typical_len = self.n50();
-        let lens = Vec::from_iter(
-            self.scaffolds.iter().map(|it| Some(it.len()).filter(|len| TYPICAL_RATIO * len > typical_len)),
-        );
-        let (all, mut contacts, mut area) = (lens.iter().flatten().sum::<i64>(), 0, 0.0);
-        for (number, len) in lens.iter().enumerate().filter_map(|(number, len)| Some((number, (*len)?))) {
-            let others = self.contacts_within(number, 0..len).map(|it| it.1.scaffold as usize);
-            contacts += others.filter(|&other| other != number && lens[other].is_some()).count();
-            area += len as f64 * (all - len) as f64;
-        }
-        let background = (contacts as f64 / area).min(self.chance());
-        (area > 0.0).then(|| Draft { spots: self.spots.clone(), lens, typical_len, background })
+    pub(super) fn draft(&self) -> Draft {
+        let mut draft = Draft { spots: self.spots.clone(), lens: Vec::new(), typical_len: self.n50() };
+        draft.lens = self.scaffolds.iter().map(|it| Some(it.len()).filter(|&len| draft.is_chromosome(len))).collect();
+        draft
     }
 
     /// The share of the contacts of an end that lead to the tips of other chromosomes, as a multiple of that by chance.
@@ -53,6 +41,11 @@ impl Layout<'_> {
 }
 
 impl Draft {
+    /// Whether a scaffold of this length is taken for one.
+    pub fn is_chromosome(&self, len: i64) -> bool {
+        TYPICAL_RATIO * len > self.typical_len
+    }
+
     /// Takes the scaffold and the place of each far end. The two scaffolds that have the most may be of the same chromosome,
     /// and do not count.
     fn to_tips(&self, far_ends: impl Iterator<Item = (usize, i64)>) -> f64 {

@@ -41,7 +41,7 @@ impl Layout<'_> {
                 highest.sort_by(|one, other| other.total_cmp(one));
             }
         }
-        let (mut candidates, mut judge) = (Vec::new(), pass.audit.map(|audit| audit.judge(self, &wings)));
+        let (mut candidates, mut judge) = (Vec::new(), pass.audit.map(|audit| audit.judge(self, &wings, pass)));
         for (ways, expected) in pairs {
             let mut judged = ways.map(|way| match are_long(&way) && way.score < SURE_RATIO {
                 true => {
@@ -84,6 +84,7 @@ impl Layout<'_> {
     /// The four ways to join each two scaffolds whose ends have some contacts.
     fn pairs(&self, Pass { window, decay, least_len: least, .. }: Pass) -> Vec<([Way; 4], Expected)> {
         let lens = Vec::from_iter(self.scaffolds.iter().map(|it| it.len()));
+        let least_contacts = self.least_contacts(LEAST_CONTACTS);
         let (mut pairs, mut sums, mut met) = (Vec::new(), vec![Between::default(); lens.len()], Vec::new());
         for (own, scaffold) in self.scaffolds.iter().enumerate().filter(|it| it.1.len() >= least) {
             let is_outer =
@@ -107,12 +108,12 @@ impl Layout<'_> {
                 }
             }
             for (other, between) in met.drain(..).map(|other| (other, std::mem::take(&mut sums[other]))) {
-                if between.iter().all(|it| it.1 < LEAST_CONTACTS) {
+                if between.iter().all(|it| it.1 < least_contacts) {
                     continue;
                 }
                 let expected = self.expected(decay, [lens[own], lens[other]], window);
                 let ways = [0, 1, 2, 3].map(|sides| Way {
-                    score: score(between[sides], expected.gain),
+                    score: score(between[sides], expected.gain, least_contacts),
                     ends: [End::both(own as u64)[sides / 2], End::both(other as u64)[sides % 2]],
                 });
                 pairs.push((ways, expected));
@@ -123,8 +124,8 @@ impl Layout<'_> {
 }
 
 /// The gain as a share of the expected one. It is lowered if it rests on few contacts, and hardly rises beyond three.
-fn score((gain, contacts): (i64, u32), expected: f64) -> f64 {
-    if contacts < LEAST_CONTACTS || expected <= 0.0 {
+fn score((gain, contacts): (i64, u32), expected: f64, least_contacts: u32) -> f64 {
+    if contacts < least_contacts || expected <= 0.0 {
         return 0.0;
     }
     let ratio = gain as f64 / expected;

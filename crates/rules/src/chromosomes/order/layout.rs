@@ -143,6 +143,11 @@ impl<'a> Layout<'a> {
         })
     }
 
+    /// The number of the part that has a place of a scaffold.
+    pub fn part_at(&self, number: usize, place: i64) -> usize {
+        self.parts_within(number, &(place..place + 1))[0].number as usize
+    }
+
     fn parts_within(&self, number: usize, places: &Range<i64>) -> &[Oriented] {
         let Scaffold { parts, starts } = &self.scaffolds[number];
         let first = starts[1..].partition_point(|&end| end <= places.start);
@@ -152,6 +157,10 @@ impl<'a> Layout<'a> {
     #[inline]
     fn links_of(&self, part: Oriented) -> &[Link] {
         &self.links[self.first_links[part.number as usize]..self.first_links[part.number as usize + 1]]
+    }
+
+    pub fn has_most_of_genome(&self) -> bool {
+        2 * self.lens.iter().sum::<i64>() as u64 > self.setting.depth.ends
     }
 
     /// The length of the scaffold in which the middle of all lies, if they are sorted by length.

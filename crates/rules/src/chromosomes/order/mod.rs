@@ -11,12 +11,14 @@
 //! The number of chromosomes is not needed: a join is made only if it has a fair share of the contacts of a true one, on
 //! top of what the ends of two chromosomes may have (`ends`). All weak joins between long stretches are then reviewed.
 //!
-//! That gives a draft of the chromosomes, by which each weak join is judged once more (`audit`). Last, the parts with few contacts
-//! are given to the chromosomes that those favour (`short`).
+//! That gives a draft of the chromosomes, by which each weak join is judged once more (`audit`), and so is each whose `flanks` hardly touch.
+//! Last, the parts with few contacts are given to the chromosomes that those favour (`short`).
 
 mod audit;
+mod background;
 mod draft;
 mod ends;
+mod flanks;
 mod joins;
 mod layout;
 mod moves;
@@ -59,6 +61,9 @@ const LEAST_RATIO: f64 = 0.15;
 const JOIN_OVER_CHANCE: f64 = 1.3;
 /// Contacts at the window's width must be so many times as frequent as by chance. In a wider one, the two arms of a chromosome mingle.
 const WINDOW_OVER_CHANCE: f64 = 2.0;
+
+/// Unless contacts are ample, no join and no move rests on fewer. Two telomeres of real yeast have up to ten.
+const LEAST_OF_FEW_CONTACTS: u32 = 12;
 
 /// What is known of all contacts, of which one problem has some.
 #[derive(Clone, Copy)]
@@ -157,8 +162,8 @@ pub fn order(parts: &[Range<u64>], contacts: Vec<Contact>, setting: Setting) -> 
         layout.audit(window);
         // The gain alone would join the telomeres of long parts again.
         layout.longest_movable = window.width / 2;
-        layout.assign_short_parts(layout.window(SHORT_WINDOWS * width));
         layout.move_blocks(0, window, &decay);
+        layout.assign_short_parts(layout.window(SHORT_WINDOWS * width));
         layout.turn_blocks(0, window);
     }
     layout.seats(window, &layout.decay())
@@ -176,6 +181,11 @@ impl Layout<'_> {
     /// The rate that contacts would have if all were random.
     fn chance(&self) -> f64 {
         self.setting.sampled / self.setting.depth.ends as f64
+    }
+
+    /// The contacts that a join or a move needs, if so many usually do.
+    fn least_contacts(&self, usually: u32) -> u32 {
+        if self.setting.depth.is_ample() { usually } else { LEAST_OF_FEW_CONTACTS }
     }
 
     fn stands_out(&self, decay: &Decay, distance: i64) -> bool {

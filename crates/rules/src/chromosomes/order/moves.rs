@@ -8,7 +8,7 @@ use super::layout::{Layout, Oriented, reverse};
 use crate::chromosomes::decay::{BIT, Decay, Window};
 
 /// A block does not move for the sake of fewer contacts.
-const LEAST_CONTACTS: usize = 3;
+const LEAST_CONTACTS: u32 = 3;
 /// It tries so many joins on either side of the place where its contacts are densest.
 const TRIED_JOINS: usize = 4;
 
@@ -41,7 +41,7 @@ impl Block<'_> {
     }
 
     /// The gain of its contacts at a destination, and the number that gain anything.
-    fn gain_at(&self, to: Destination, window: Window) -> (i64, usize) {
+    fn gain_at(&self, to: Destination, window: Window) -> (i64, u32) {
         let (len, reach) = (self.len(), window.width + self.len());
         let closed =
             |place: i64| if to.scaffold == self.scaffold && place >= self.places.end { place - len } else { place };
@@ -52,7 +52,7 @@ impl Block<'_> {
             let beyond = closed(target.place) - closed(to.place);
             let within = if (beyond < 0) != to.is_reversed { target.within } else { len - target.within };
             let gain = window.gain(beyond.abs() + within);
-            (sum + gain, count + usize::from(gain > 0))
+            (sum + gain, count + u32::from(gain > 0))
         })
     }
 }
@@ -131,8 +131,9 @@ impl Layout<'_> {
         let places = starts[first..].iter().take(2 * TRIED_JOINS).filter(is_elsewhere);
         let tried =
             places.flat_map(|&place| [false, true].map(|is_reversed| Destination { scaffold, place, is_reversed }));
-        let good =
-            tried.map(|to| (block.gain_at(to, window), to)).filter(|it| it.0.0 > least && it.0.1 >= LEAST_CONTACTS);
+        let good = tried
+            .map(|to| (block.gain_at(to, window), to))
+            .filter(|it| it.0.0 > least && it.0.1 >= self.least_contacts(LEAST_CONTACTS));
         good.max_by_key(|it| it.0.0).map(|it| it.1)
     }
 

@@ -1,7 +1,7 @@
 //! Gives each short part to the scaffold that its few contacts favour, or to none.
 //!
 //! A few contacts that lie near each other, even far apart by the measure of a join, say which chromosome a part is of. And one
-//! that has been moved for the sake of three may have more in another.
+//! that has been moved for the sake of three may have more in another, as a collapsed repeat or a stand-in for a missing homoeologue does.
 
 use super::layout::{Layout, Oriented};
 use crate::chromosomes::decay::{BIT, Window};
@@ -11,8 +11,9 @@ const SHORT_ENDS: f64 = 128.0;
 const SHORT_BASES: u64 = 20_000;
 /// It goes only into a scaffold that is so many times as long as that.
 const LONG_RATIO: i64 = 8;
-/// Its contacts must gain so many bits more there than in any other.
-const MARGIN_BITS: i64 = 8;
+/// Its contacts must gain so many bits there, and so many times what they do in any other.
+const LEAST_BITS: i64 = 8;
+const OVER_OTHERS: i64 = 3;
 
 impl Layout<'_> {
     pub(super) fn assign_short_parts(&mut self, window: Window) {
@@ -23,8 +24,8 @@ impl Layout<'_> {
             for (&part, bounds) in scaffold.parts.iter().zip(scaffold.starts.windows(2)) {
                 let (len, stay) = (bounds[1] - bounds[0], (own, (bounds[0] + bounds[1]) / 2));
                 let to = match (len < short).then(|| self.favourite(part, len, window, is_long)) {
-                    Some(Some((to, is_clear))) if to.0 != own && is_clear => Some(to),
-                    Some(favourite) if is_long(own) && favourite.is_none_or(|it| it.0.0 != own) => None,
+                    Some(Some(to)) if to.0 != own => Some(to),
+                    Some(None) if is_long(own) => None,
                     _ => Some(stay),
                 };
                 match to {
@@ -37,15 +38,8 @@ impl Layout<'_> {
         self.settle(arrivals.into_iter().map(|parts| parts.into_iter().map(|it| it.1).collect()).chain(alone));
     }
 
-    /// The far end of a contact from which the others gain most, if that is enough, and whether it is clearly more than in any
-    /// other scaffold.
-    fn favourite(
-        &self,
-        part: Oriented,
-        len: i64,
-        window: Window,
-        is_long: impl Fn(u32) -> bool,
-    ) -> Option<((u32, i64), bool)> {
+    /// The far end of a contact from which the others gain most, if that is enough and far more than in any other scaffold.
+    fn favourite(&self, part: Oriented, len: i64, window: Window, is_long: impl Fn(u32) -> bool) -> Option<(u32, i64)> {
         let mut targets = Vec::from_iter(self.contacts_of(part).map(|(_, spot, place)| (spot.scaffold, place)));
         targets.retain(|it| is_long(it.0));
         targets.sort_unstable();
@@ -55,7 +49,6 @@ impl Layout<'_> {
         }));
         best.sort_unstable();
         let (gain, target) = best.pop()?;
-        let margin = MARGIN_BITS * BIT;
-        (gain >= margin).then_some((target, gain >= best.pop().map_or(0, |it| it.0) + margin))
+        (gain >= (LEAST_BITS * BIT).max(OVER_OTHERS * best.pop().map_or(0, |it| it.0))).then_some(target)
     }
 }

@@ -89,8 +89,7 @@ impl Layout<'_> {
     pub(super) fn territories(&self, least_len: i64, decay: &Decay, background: f64) -> Territories {
         let (lens, mut contacts) = (Vec::from_iter(self.scaffolds.iter().map(|it| it.len())), BTreeMap::new());
         // The longest scaffolds of a region may be mere stretches, which have too few rivals there.
-        let least_len =
-            if 2 * lens.iter().sum::<i64>() as u64 > self.setting.depth.ends { least_len } else { i64::MAX };
+        let least_len = if self.has_most_of_genome() { least_len } else { i64::MAX };
         for (own, &len) in lens.iter().enumerate().filter(|it| *it.1 >= least_len) {
             let others = self.contacts_within(own, 0..len).map(|it| it.1.scaffold as usize);
             let mut others = Vec::from_iter(others.filter(|&other| other > own && lens[other] >= least_len));

@@ -1,0 +1,139 @@
+//! Judges a join by its *flanks*: what lies on either side of it, but for the stretch next to it.
+//!
+//! A collapsed duplication touches the neighbours of both its copies, and can join them as firmly as a true join does. But those do not touch
+//! each other. An array, on the other hand, weakens the contacts between the flanks of a true join less than those across it.
+
+use foldhash::HashMap;
+
+use super::Pass;
+use super::background::{Background, Reach};
+use super::layout::Layout;
+use crate::chromosomes::decay::Decay;
+use crate::ends::UnitigEnd as End;
+
+/// A flank begins about so many bases from the join, or after one part in so many of its scaffold.
+const SKIPPED_BASES: u64 = 60_000;
+const SKIPPED_PARTS: i64 = 4;
+/// A join is loose if its flanks have less than this share of the usual contacts, up to so many times that distance or so many ends.
+const LOOSE_RATIO: f64 = 0.6;
+const LOOSE_REACH: i64 = 5;
+const LOOSE_REACH_ENDS: f64 = 3000.0;
+/// Two zones count only if a true join would give them so many times their background.
+const TELLING_RATIO: f64 = 1.5;
+/// Flanks touch if their contacts exceed the background by this share of what a true join would add, by this share of that
+/// background, and by so many standard deviations.
+const LEAST_SHARE: f64 = 0.2;
+const OVER_BACKGROUND: f64 = 0.6;
+const DEVIATIONS: f64 = 2.0;
+
+/// The flanks that the ends of the scaffolds would have.
+pub(super) struct Flanks<'a> {
+    layout: &'a Layout<'a>,
+    background: &'a Background,
+    decay: &'a Decay,
+    /// They end so far from the join.
+    farthest: i64,
+    known: HashMap<End, Flank>,
+}
+
+/// It is divided into zones, each of which is twice as wide as the one before.
+struct Flank {
+    /// The distances from the join at which the zones begin, and that at which the last ends.
+    bounds: Vec<i64>,
+    reaches: Vec<Reach>,
+    /// The contacts with each later scaffold, by their zone and their place there.
+    contacts: HashMap<u32, Vec<(usize, i64)>>,
+}
+
+impl Layout<'_> {
+    fn skipped(&self) -> i64 {
+        self.setting.depth.ends_in(SKIPPED_BASES).max(1) as i64
+    }
+
+    pub(super) fn flanks<'a>(&'a self, background: &'a Background, pass: Pass<'a>) -> Flanks<'a> {
+        let mut farthest = 4 * self.skipped();
+        while 4 * farthest < pass.typical_len && self.stands_out(pass.decay, 2 * farthest) {
+            farthest *= 2;
+        }
+        Flanks { layout: self, background, decay: pass.decay, farthest, known: HashMap::default() }
+    }
+
+    /// The ranks after the loose joins of a scaffold, from the loosest on.
+    pub(super) fn loose_joins(&self, number: usize, decay: &Decay) -> impl Iterator<Item = usize> + use<> {
+        let (starts, len, skipped) = (&self.scaffolds[number].starts, self.scaffolds[number].len(), self.skipped());
+        let farthest = (LOOSE_REACH * skipped).max((LOOSE_REACH_ENDS / self.setting.sampled) as i64);
+        let mut spanning = vec![0; starts.len() + 1];
+        for (here, other, there) in self.contacts_within(number, 0..len) {
+            let (first, last) = ((here + skipped).max(there - farthest), (there - skipped).min(here + farthest));
+            if other.scaffold as usize == number && first < last {
+                spanning[starts.partition_point(|&it| it < first)] += 1;
+                spanning[starts.partition_point(|&it| it < last)] -= 1;
+            }
+        }
+        (1..spanning.len()).for_each(|rank| spanning[rank] += spanning[rank - 1]);
+        let rated = (0..starts.len()).filter(|&it| starts[it].min(len - starts[it]) > 2 * skipped).map(|rank| {
+            let [left, right] = [starts[rank], len - starts[rank]].map(|it| it.min(farthest));
+            let beyond = |one| decay.contacts_across([one, right]) - decay.contacts_across([one, skipped]);
+            (f64::from(spanning[rank]) / (beyond(left) - beyond(skipped)), rank)
+        });
+        let mut loose = Vec::from_iter(rated.filter(|it| it.0 < LOOSE_RATIO));
+        loose.sort_by(|one, other| one.0.total_cmp(&other.0));
+        loose.into_iter().map(|it| it.1)
+    }
+}
+
+impl Flank {
+    fn new(layout: &Layout, background: &Background, end: End, farthest: i64) -> Self {
+        let (number, len) = (end.unitig() as usize, layout.scaffolds[end.unitig() as usize].len());
+        let (first, last) = (layout.skipped().min(len / SKIPPED_PARTS).max(1), farthest.min(len));
+        let doubled = std::iter::successors(Some(first), |it| Some(2 * it));
+        let bounds = Vec::from_iter(doubled.take_while(|it| 3 * it < 2 * last).chain([last]));
+        let (mut reaches, mut contacts) = (Vec::new(), HashMap::<_, Vec<_>>::default());
+        for (zone, two) in bounds.windows(2).enumerate() {
+            let places = if end.is_last() { len - two[1]..len - two[0] } else { two[0]..two[1] };
+            reaches.push(background.reach(layout, number, places.clone()));
+            let outer = layout.contacts_within(number, places).filter(|it| it.1.scaffold as usize > number);
+            outer.for_each(|(_, other, there)| contacts.entry(other.scaffold).or_default().push((zone, there)));
+        }
+        Self { bounds, reaches, contacts }
+    }
+
+    /// The width, the middle and the reach of each.
+    fn zones(&self) -> impl Iterator<Item = (f64, i64, &Reach)> {
+        let zones = self.bounds.windows(2).zip(&self.reaches);
+        zones.map(|(two, reach)| ((two[1] - two[0]) as f64, two[0].midpoint(two[1]), reach))
+    }
+}
+
+impl Flanks<'_> {
+    /// Whether those of two ends touch more than those of two chromosomes would. The lesser end comes first.
+    pub fn touch(&mut self, ends: [End; 2]) -> bool {
+        for end in ends {
+            self.known.entry(end).or_insert_with(|| Flank::new(self.layout, self.background, end, self.farthest));
+        }
+        let ([one, other], len) = (ends.map(|end| &self.known[&end]), self.layout.lens_of(ends)[1]);
+        let mut counts = vec![vec![0.0; other.bounds.len() + 1]; one.reaches.len()];
+        for &(zone, there) in one.contacts.get(&(ends[1].unitig() as u32)).into_iter().flatten() {
+            let depth = if ends[1].is_last() { len - 1 - there } else { there };
+            counts[zone][other.bounds.partition_point(|&it| it <= depth)] += 1.0;
+        }
+        // A true join may have a gap.
+        let gap = one.bounds[0].min(other.bounds[0]);
+        let [mut found, mut if_apart, mut if_joined, mut variance] = [0.0; 4];
+        for ((width, middle, reach), counts) in one.zones().zip(counts) {
+            for (zone, count) in other.zones().zip(&counts[1..]) {
+                let rates = [self.background.rate(reach, zone.2), self.decay.at(middle + gap + zone.1)];
+                let [apart, joined] = rates.map(|rate| rate * width * zone.0);
+                if joined > TELLING_RATIO * apart {
+                    let weight = (joined - apart) / (joined + apart);
+                    found += weight * count;
+                    if_apart += weight * apart;
+                    if_joined += weight * joined;
+                    variance += weight * weight * (apart + LEAST_SHARE * (joined - apart));
+                }
+            }
+        }
+        let least = (LEAST_SHARE * (if_joined - if_apart)).max(OVER_BACKGROUND * if_apart);
+        found - if_apart > least.max(DEVIATIONS * f64::sqrt(variance))
+    }
+}
