@@ -18,6 +18,8 @@ const SKIPPED_PARTS: i64 = 4;
 const LOOSE_RATIO: f64 = 0.6;
 const LOOSE_REACH: i64 = 5;
 const LOOSE_REACH_ENDS: f64 = 3000.0;
+/// That is tried with flanks that begin so many times as far out, since a collapsed duplication has the ends of both its copies.
+const LOOSE_SCALES: [i64; 2] = [1, 3];
 /// Two zones count only if a true join would give them so many times their background.
 const TELLING_RATIO: f64 = 1.5;
 /// Flanks touch if their contacts exceed the background by this share of what a true join would add, by this share of that
@@ -25,6 +27,8 @@ const TELLING_RATIO: f64 = 1.5;
 const LEAST_SHARE: f64 = 0.2;
 const OVER_BACKGROUND: f64 = 0.6;
 const DEVIATIONS: f64 = 2.0;
+/// Without the first zones of either, they must not surely have less than this share.
+const REFUTING_SHARE: f64 = 0.3;
 
 /// The flanks that the ends of the scaffolds would have.
 pub(super) struct Flanks<'a> {
@@ -60,7 +64,15 @@ impl Layout<'_> {
 
     /// The ranks after the loose joins of a scaffold, from the loosest on.
     pub(super) fn loose_joins(&self, number: usize, decay: &Decay) -> impl Iterator<Item = usize> + use<> {
-        let (starts, len, skipped) = (&self.scaffolds[number].starts, self.scaffolds[number].len(), self.skipped());
+        let rated = LOOSE_SCALES.into_iter().flat_map(|it| self.rate_flanks(number, decay, it * self.skipped()));
+        let mut loose = Vec::from_iter(rated.filter(|it| it.0 < LOOSE_RATIO));
+        loose.sort_by(|one, other| one.0.total_cmp(&other.0));
+        loose.into_iter().map(|it| it.1)
+    }
+
+    /// The rank after each inner join, with the contacts between its flanks as a share of the usual ones.
+    fn rate_flanks(&self, number: usize, decay: &Decay, skipped: i64) -> impl Iterator<Item = (f64, usize)> {
+        let (starts, len) = (&self.scaffolds[number].starts, self.scaffolds[number].len());
         let farthest = (LOOSE_REACH * skipped).max((LOOSE_REACH_ENDS / self.setting.sampled) as i64);
         let mut spanning = vec![0; starts.len() + 1];
         for (here, other, there) in self.contacts_within(number, 0..len) {
@@ -71,14 +83,11 @@ impl Layout<'_> {
             }
         }
         (1..spanning.len()).for_each(|rank| spanning[rank] += spanning[rank - 1]);
-        let rated = (0..starts.len()).filter(|&it| starts[it].min(len - starts[it]) > 2 * skipped).map(|rank| {
+        (0..starts.len()).filter(move |&it| starts[it].min(len - starts[it]) > 2 * skipped).map(move |rank| {
             let [left, right] = [starts[rank], len - starts[rank]].map(|it| it.min(farthest));
             let beyond = |one| decay.contacts_across([one, right]) - decay.contacts_across([one, skipped]);
             (f64::from(spanning[rank]) / (beyond(left) - beyond(skipped)), rank)
-        });
-        let mut loose = Vec::from_iter(rated.filter(|it| it.0 < LOOSE_RATIO));
-        loose.sort_by(|one, other| one.0.total_cmp(&other.0));
-        loose.into_iter().map(|it| it.1)
+        })
     }
 }
 
@@ -119,21 +128,49 @@ impl Flanks<'_> {
         }
         // A true join may have a gap.
         let gap = one.bounds[0].min(other.bounds[0]);
-        let [mut found, mut if_apart, mut if_joined, mut variance] = [0.0; 4];
-        for ((width, middle, reach), counts) in one.zones().zip(counts) {
-            for (zone, count) in other.zones().zip(&counts[1..]) {
+        let mut tallies = [Tally::default(); 5];
+        for (first, ((width, middle, reach), counts)) in one.zones().zip(counts).enumerate() {
+            for (second, (zone, &count)) in other.zones().zip(&counts[1..]).enumerate() {
                 let rates = [self.background.rate(reach, zone.2), self.decay.at(middle + gap + zone.1)];
-                let [apart, joined] = rates.map(|rate| rate * width * zone.0);
-                if joined > TELLING_RATIO * apart {
-                    let weight = (joined - apart) / (joined + apart);
-                    found += weight * count;
-                    if_apart += weight * apart;
-                    if_joined += weight * joined;
-                    variance += weight * weight * (apart + LEAST_SHARE * (joined - apart));
-                }
+                let counted =
+                    tallies.iter_mut().zip([true, first > 0, second > 0, first > 1, second > 1]).filter(|it| it.1);
+                counted.for_each(|(tally, _)| tally.add(count, rates.map(|rate| rate * width * zone.0)));
             }
         }
-        let least = (LEAST_SHARE * (if_joined - if_apart)).max(OVER_BACKGROUND * if_apart);
-        found - if_apart > least.max(DEVIATIONS * f64::sqrt(variance))
+        // A long duplication reaches into the first two zones of one.
+        let [all, outer @ ..] = tallies;
+        all.shows_join() && !outer.iter().any(Tally::refutes_join)
+    }
+}
+
+/// The contacts between pairs of zones, each of which is weighted by how much it can tell.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    found: f64,
+    if_apart: f64,
+    if_joined: f64,
+    variance: f64,
+}
+
+impl Tally {
+    /// Takes the contacts of a pair, and those that are expected without a join and with one.
+    fn add(&mut self, found: f64, [apart, joined]: [f64; 2]) {
+        if joined > TELLING_RATIO * apart {
+            let weight = (joined - apart) / (joined + apart);
+            self.found += weight * found;
+            self.if_apart += weight * apart;
+            self.if_joined += weight * joined;
+            self.variance += weight * weight * (apart + LEAST_SHARE * (joined - apart));
+        }
+    }
+
+    fn shows_join(&self) -> bool {
+        let share = LEAST_SHARE * (self.if_joined - self.if_apart);
+        self.found - self.if_apart > share.max(OVER_BACKGROUND * self.if_apart).max(DEVIATIONS * self.variance.sqrt())
+    }
+
+    fn refutes_join(&self) -> bool {
+        self.found - self.if_apart + DEVIATIONS * self.variance.sqrt()
+            < REFUTING_SHARE * (self.if_joined - self.if_apart)
     }
 }
