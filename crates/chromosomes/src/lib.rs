@@ -41,6 +41,7 @@ use thresh_rules::chromosomes::regions::Bounds;
 use thresh_rules::chromosomes::scaffolds::Evidence;
 
 pub use crate::genome::Genome;
+pub use crate::hic::Contacts;
 use crate::lift::Lift;
 use crate::relative::Relative;
 use crate::sections::Sections;
@@ -55,14 +56,14 @@ pub struct Libraries<'a> {
     pub totals: Vec<[u64; 2]>,
     /// Visits each batch of each, on one thread of one node. The whole team calls it together.
     pub scan: &'a dyn Fn(&VisitBatch) -> Result<()>,
-    /// Whether their contacts are written to a file.
-    pub are_written: bool,
 }
 
 /// What orders the contigs, and how.
 pub struct Given<'a> {
-    /// There may be none.
-    pub libraries: Libraries<'a>,
+    /// Those of any Hi-C.
+    pub contacts: Option<Contacts>,
+    /// Whether they are written to a file.
+    pub writes_contacts: bool,
     /// The genome of a relative.
     pub relative: Option<Genome>,
     /// The sizes of the problems.
@@ -76,20 +77,17 @@ pub struct Given<'a> {
 /// What a node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// It begins to compare the contigs with the reads or with the relative.
-    Place,
-    /// It begins to put them in order.
+    /// It begins to put the contigs in order.
     Order,
-    /// It has done a little more of either.
+    /// It has done a little more of that.
     Advance,
 }
 
 /// Orders the contigs. Gives this node's share of the scaffolds, unless no evidence can be used. The whole team must call this.
 pub fn scaffold(team: &Team, contigs: &Genome, given: Given) -> Result<(Option<Scaffolds>, Figures)> {
-    let Given { libraries, relative, bounds, options, announce } = given;
+    let Given { contacts, writes_contacts, relative, bounds, options, announce } = given;
     let mut figures = Figures { contig_bases: contigs.bases(), ..Figures::default() };
-    announce(Step::Place);
-    let contacts = hic::contacts(team, contigs, &libraries, &mut figures)?;
+    let contacts = contacts.map(|it| it.deliver(team, contigs, &mut figures, writes_contacts)).transpose()?;
     let relative = relative.map(|genome| Relative::compare(team, contigs, genome)).transpose()?;
     figures.kinship = relative.as_ref().map(|it| it.kinship);
     figures.ordered_by = figures.evidence();
@@ -106,7 +104,7 @@ pub fn scaffold(team: &Team, contigs: &Genome, given: Given) -> Result<(Option<S
     let lift = Lift::new(team, contigs, &sections, shown.unwrap_or_default())?;
     figures.dot_plot = relative.map(|relative| lift.dot_plot(&relative, &figures)).transpose()?;
     if evidence == Evidence::HiC {
-        let (picture, file) = lift.contact_map(&scaffolds, &figures, libraries.are_written)?;
+        let (picture, file) = lift.contact_map(&scaffolds, &figures, writes_contacts)?;
         (figures.contact_map, scaffolds.pairs_file) = (Some(picture), file);
     }
     Ok((Some(scaffolds), figures))

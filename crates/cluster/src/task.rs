@@ -38,7 +38,7 @@ pub enum Task {
 pub struct OrderSpec {
     /// Any given contigs, and then any relative.
     pub genomes: EvaluationSpec,
-    /// Whether it orders given contigs without Hi-C. The hosts of an assembly agree on this, whichever reads each of them names.
+    /// Whether this command orders given contigs and names no Hi-C. Hosts that name their own files may differ in this.
     pub lacks_reads: bool,
     /// Whether it writes the contacts of Hi-C.
     pub writes_contacts: bool,
@@ -107,7 +107,11 @@ impl Task {
 
     /// A short text that differs for any other task.
     pub fn summary(&self) -> String {
-        let text = serde_json::to_string(self).expect("its paths are UTF-8");
+        let mut agreed = self.clone();
+        if let Self::Scaffold(spec) = &mut agreed {
+            spec.lacks_reads = false;
+        }
+        let text = serde_json::to_string(&agreed).expect("its paths are UTF-8");
         let Self::Matrix(panel) = self else { return text };
         let digest = crate::source::hash_of(&text);
         format!("a matrix of {} samples whose names, tables and filter have the digest {digest:x}", panel.samples())

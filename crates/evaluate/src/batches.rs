@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_assembly::{Checkpoint, Context, Role};
 use thresh_exchange::{Interrupted, Post, Result, Sink, Team};
-use thresh_pool::{Pool, SpillCell};
+use thresh_pool::{Pool, Priority, SpillCell};
 use thresh_reads::{Batch, FastaSlice, InputError, Labels, Seams, Stamp, for_each_spelt_batch, longest_window_bytes};
 use thresh_shuffle::{self as shuffle, BucketLayout, Compact};
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,6 +26,9 @@ pub(crate) const MOST_LETTERS: usize = 1 << 20;
 
 /// A plain file is read in slices of at least about so many batches.
 const SLICE_BATCHES: u64 = 256;
+/// A gzip file is inflated on up to so many threads of its reader, if the pool has room for them.
+const MOST_DECODING_THREADS: usize = 8;
+const BYTES_PER_DECODING_THREAD: usize = 32 << 20;
 
 /// A file of an assembly, or a slice of one. An assembly has several files only if it was left in parts.
 pub struct FastaFile {
@@ -169,7 +172,11 @@ pub fn save(
         };
         let read = match seams[file].clone() {
             Some(seams) => slice.for_each_batch(seams, (batch_letters, is_spelt), deliver),
-            None if slice.number == 0 => for_each_spelt_batch(path, batch_letters, is_spelt, deliver),
+            None if slice.number == 0 => {
+                let threads = team.threads().min(MOST_DECODING_THREADS);
+                let room = team.pool().try_reserve(threads * BYTES_PER_DECODING_THREAD, Priority::Working);
+                for_each_spelt_batch(path, (batch_letters, is_spelt), room.as_ref().map_or(1, |_| threads), deliver)
+            }
             None => Ok(()),
         };
         match read {

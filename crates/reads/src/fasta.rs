@@ -11,10 +11,12 @@ use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::compression::Decompressed;
 use crate::error::{Cause, InputError};
+use crate::gzip::ParallelText;
+use crate::input::Input;
 use crate::parse::{Format, Parser};
 use crate::seams::{Begun, OVERLAP, Seams};
 use crate::spelling::Spelling;
-use crate::window::{WINDOW_BYTES, Window};
+use crate::window::{Text, WINDOW_BYTES, Window};
 
 /// Says which sequences the reads of a batch are pieces of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,24 +86,34 @@ pub fn for_each_fasta_batch<E: From<InputError>>(
     batch_letters: usize,
     deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
 ) -> Result<(), E> {
-    for_each_spelt_batch(path, batch_letters, false, deliver)
+    for_each_spelt_batch(path, (batch_letters, false), 1, deliver)
 }
 
-/// The same, and notes the [`Labels::spelling`] if that `is_spelt`.
+/// The same, and notes the [`Labels::spelling`] if that `is_spelt`. A large gzip file is inflated on up to so many `threads`.
 pub fn for_each_spelt_batch<E: From<InputError>>(
     path: &Path,
-    batch_letters: usize,
-    is_spelt: bool,
+    (batch_letters, is_spelt): (usize, bool),
+    threads: usize,
     deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
 ) -> Result<(), E> {
     let in_file = |cause: Cause| cause.in_file(&path.display().to_string());
-    let text = crate::open_from_start(path).map_err(Cause::from).and_then(Decompressed::new).map_err(in_file)?;
-    for_each_batch_of(text, (Seams::default(), false), (batch_letters, is_spelt), in_file, deliver)
+    // Any other file, and any flaw, is left to the one decoder.
+    let input = (threads > 1).then(|| Input::open(path).ok()).flatten().filter(Input::is_gzip);
+    std::thread::scope(|scope| {
+        let text: Box<dyn Text> =
+            match input.as_ref().and_then(|it| ParallelText::if_worthwhile(scope, it, threads, &|| true)) {
+                Some(text) => Box::new(text),
+                None => Box::new(
+                    crate::open_from_start(path).map_err(Cause::from).and_then(Decompressed::new).map_err(in_file)?,
+                ),
+            };
+        for_each_batch_of(text, (Seams::default(), false), (batch_letters, is_spelt), in_file, deliver)
+    })
 }
 
 /// The same for the text of a slice. If that `is_inner`, its first record stands for the letters before its first header.
 pub(crate) fn for_each_batch_of<E: From<InputError>>(
-    text: Decompressed,
+    text: impl Text,
     (Seams { mut before, is_cut }, mut is_inner): (Seams, bool),
     (batch_letters, is_spelt): (usize, bool),
     in_file: impl Fn(Cause) -> InputError + Copy,
@@ -155,4 +167,35 @@ pub(crate) fn for_each_batch_of<E: From<InputError>>(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn several_threads_give_the_batches_of_one_and_see_damage() {
+        let (mut rng, file) = (fastrand::Rng::with_seed(1), tempfile::NamedTempFile::new().unwrap());
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        for line in 0..200_000 {
+            let letters = String::from_iter((0..60).map(|_| ['A', 'C', 'G', 'T'][rng.usize(..4)]));
+            writeln!(encoder, "{}{letters}", if line % 70_000 == 0 { ">chr\n" } else { "" }).unwrap();
+        }
+        let read = |bytes: &[u8], threads| {
+            std::fs::write(&file, bytes).unwrap();
+            let mut batches = Vec::new();
+            let keep = |labels, batch: Batch| {
+                batches.push((labels, batch.bytes().to_vec()));
+                Ok::<_, InputError>(())
+            };
+            for_each_spelt_batch(file.path(), (1 << 20, true), threads, keep).map(|()| batches)
+        };
+        let mut bytes = encoder.finish().unwrap();
+        assert!(bytes.len() as u64 > 3 * crate::gzip::SLICE_BYTES);
+        assert!(read(&bytes, 4).unwrap() == read(&bytes, 1).unwrap());
+        bytes[2_500_000] ^= 1;
+        assert!(read(&bytes, 4).is_err_and(|error| error.is_bad_content()));
+    }
 }

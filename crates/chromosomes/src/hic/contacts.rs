@@ -20,49 +20,90 @@ use crate::seeds::{self, Sites};
 /// About so many seeds of a mate are hits.
 const HITS_PER_MATE: u64 = 3;
 
-/// The distinct contacts of the libraries that can be used.
-pub(crate) struct Contacts {
+/// One node's share of the distinct contacts of the libraries that can be used.
+pub struct Contacts {
+    /// What has become of the pairs of each library, on all nodes.
+    pub libraries: Vec<PairCounts>,
+    /// The two sites of each.
+    lists: Vec<RecordList>,
+}
+
+/// The same, once they have been sent to the homes.
+pub(crate) struct Delivered {
     /// The position of each end and that of its other end, at the home of the former.
     pub ends: Inbox,
     /// The two sites of those that are drawn or written.
     pub shown: Vec<RecordList>,
 }
 
-/// Also counts them in the figures. The whole team must call this.
-pub(crate) fn contacts(
-    team: &Team,
-    contigs: &Genome,
-    libraries: &Libraries,
-    figures: &mut Figures,
-) -> Result<Option<Contacts>> {
-    if libraries.totals.is_empty() {
-        return Ok(None);
-    }
-    let (ids, mut shown) = (MateIds::of(libraries), Vec::new());
-    let (counts, ligations) = ligations(team, hits(team, contigs, libraries, ids)?, libraries, ids)?;
-    let is_used = Vec::from_iter(counts.iter().map(|it| it.verdict().is_ok()));
-    figures.libraries = counts;
-    let (sample, are_all_shown) = (Picture::sample_of_contacts(figures), libraries.are_written);
-    let ([ends], [count]) = together(team, [contigs.homes.layout(team, 2 * ligations.team_words())], |[channel]| {
-        let buckets = channel.map(ligations.indices(), |bucket, outbox| {
-            let (molecules, mut shown) = (without_duplicates(&ligations, bucket, &is_used)?, Vec::new());
-            for ligation in molecules.values() {
-                let ([one, other], sites) = (ligation.contact(), ligation.sites().map(|it| it.0));
-                [[one, other], [other, one]]
-                    .iter()
-                    .try_for_each(|ends| outbox.send(contigs.homes.bucket_of(ends[0]), ends))?;
-                if are_all_shown || sample.has(sites) {
-                    sites.write(&mut shown);
-                }
-            }
-            Ok((molecules.len() as u64, RecordList::new(shown, team.pool())?))
+impl Contacts {
+    /// Places the pairs of one library or more. The whole team must call this.
+    pub fn place(team: &Team, contigs: &Genome, libraries: &Libraries) -> Result<Self> {
+        let ids = MateIds::of(libraries);
+        let (libraries, ligations) = ligations(team, hits(team, contigs, libraries, ids)?, libraries, ids)?;
+        let is_used = Vec::from_iter(libraries.iter().map(|it| it.verdict().is_ok()));
+        let lists = team.map(ligations.non_empty(), |bucket| {
+            let (molecules, mut words) = (without_duplicates(&ligations, bucket, &is_used)?, Vec::new());
+            molecules.values().for_each(|ligation| ligation.sites().map(|it| it.0).write(&mut words));
+            Ok(RecordList::new(words, team.pool())?)
         })?;
-        let counts: Vec<u64>;
-        (counts, shown) = buckets.into_iter().unzip();
-        Ok([counts.into_iter().sum()])
-    })?;
-    figures.contacts = count;
-    Ok(Some(Contacts { ends, shown }))
+        Ok(Self { libraries, lists })
+    }
+
+    /// The number of the portions in which this node's share is saved.
+    pub fn portions(&self) -> usize {
+        self.lists.len()
+    }
+
+    /// The bytes of one.
+    pub fn portion(&self, index: usize) -> Result<Vec<u8>> {
+        Ok(self.lists[index].read()?.as_flattened().to_vec())
+    }
+
+    /// Takes the portions that `read` gives for some numbers. The team may have another size than the one that saved them.
+    pub fn restore(
+        team: &Team,
+        libraries: Vec<PairCounts>,
+        numbers: Vec<usize>,
+        read: impl Fn(usize) -> Result<Vec<u8>> + Sync,
+    ) -> Result<Self> {
+        let list = |number| Ok(RecordList::new(read(number)?.as_chunks().0.to_vec(), team.pool())?);
+        Ok(Self { libraries, lists: team.map(numbers, list)? })
+    }
+
+    /// Also counts them in the figures. The whole team must call this.
+    pub(crate) fn deliver(
+        self,
+        team: &Team,
+        contigs: &Genome,
+        figures: &mut Figures,
+        are_all_shown: bool,
+    ) -> Result<Delivered> {
+        let (distant, mut shown) = (self.libraries.iter().map(|it| it.distant).sum::<u64>(), Vec::new());
+        figures.libraries = self.libraries;
+        let sample = Picture::sample_of_contacts(figures);
+        let ([ends], [count]) = together(team, [contigs.homes.layout(team, 4 * distant)], |[channel]| {
+            let lists = channel.map(self.lists, |list, outbox| {
+                let (mut count, mut shown) = (0, Vec::new());
+                for sites in <[u64; 2]>::read_all(&list.read()?) {
+                    let [one, other] = sites.map(|it| Site(it).centre());
+                    [[one, other], [other, one]]
+                        .iter()
+                        .try_for_each(|it| outbox.send(contigs.homes.bucket_of(it[0]), it))?;
+                    if are_all_shown || sample.has(sites) {
+                        sites.write(&mut shown);
+                    }
+                    count += 1;
+                }
+                Ok((count, RecordList::new(shown, team.pool())?))
+            })?;
+            let counts: Vec<u64>;
+            (counts, shown) = lists.into_iter().unzip();
+            Ok([counts.into_iter().sum()])
+        })?;
+        figures.contacts = count;
+        Ok(Delivered { ends, shown })
+    }
 }
 
 /// Empties a bucket, and gives the least ligation of each molecule of the libraries that are used.

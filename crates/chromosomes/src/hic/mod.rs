@@ -10,7 +10,7 @@ use thresh_rules::chromosomes::pieces::{Depth, Piece};
 use thresh_rules::chromosomes::regions::{Bounds, GROWING_ROUNDS};
 use thresh_shuffle::Inbox;
 
-pub(crate) use self::contacts::contacts;
+pub use self::contacts::Contacts;
 use self::pieces::Pieces;
 use self::regions::Problem;
 use crate::genome::Genome;
@@ -26,7 +26,7 @@ pub(crate) struct Ordered {
     pub chromosomes: usize,
 }
 
-/// Takes what [`contacts`] has given. `advance` is called now and then. The whole team must call this.
+/// Takes the ends that [`Contacts::deliver`] has given. `advance` is called now and then. The whole team must call this.
 pub(crate) fn order(
     team: &Team,
     contigs: &Genome,

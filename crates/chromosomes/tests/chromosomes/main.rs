@@ -4,7 +4,7 @@ mod sample;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use thresh_chromosomes::{Genome, Given, Libraries, VisitBatch};
+use thresh_chromosomes::{Contacts, Genome, Given, Libraries, VisitBatch};
 use thresh_exchange::Team;
 use thresh_reads::{Batch, InputError, for_each_spelt_batch};
 use thresh_reference::Record;
@@ -27,7 +27,7 @@ fn genome(team: &Team, records: &[Record], batch_letters: usize) -> Genome {
         batches.push((labels, batch));
         Ok::<_, InputError>(())
     };
-    for_each_spelt_batch(file.path(), batch_letters, true, keep).unwrap();
+    for_each_spelt_batch(file.path(), (batch_letters, true), 1, keep).unwrap();
     let [first, end] = [0, 1].map(|end| (team.rank() + end) * batches.len() / team.size());
     Genome::of_batches(team, (first..end).collect(), |index| Ok(batches[index].clone())).unwrap()
 }
@@ -49,10 +49,16 @@ fn on_team(
             let own = all.enumerate().skip(team.rank()).step_by(nodes).collect();
             team.map(own, |(number, (library, batch))| visit(library, number, batch)).map(drop)
         };
-        let libraries = Libraries { totals: given.libraries.iter().map(totals).collect(), scan, are_written: true };
-        let relative = given.relative.as_ref().map(|records| genome(team, records, 70_001 * nodes));
-        let given = Given { libraries, relative, bounds, options: &Options::DEFAULT, announce: &|_| () };
+        let libraries = Libraries { totals: given.libraries.iter().map(totals).collect(), scan };
         let contigs = genome(team, contigs, 1_000_000 / nodes.pow(3));
+        let contacts = (!given.libraries.is_empty()).then(|| {
+            let placed = Contacts::place(team, &contigs, &libraries).unwrap();
+            let numbers = (0..placed.portions()).rev().collect();
+            Contacts::restore(team, placed.libraries.clone(), numbers, |it| placed.portion(it)).unwrap()
+        });
+        let relative = given.relative.as_ref().map(|records| genome(team, records, 70_001 * nodes));
+        let given =
+            Given { contacts, writes_contacts: true, relative, bounds, options: &Options::DEFAULT, announce: &|_| () };
         let (scaffolds, figures) = thresh_chromosomes::scaffold(team, &contigs, given).unwrap();
         scaffolds.iter().flat_map(|it| &it.totals).for_each(|it| assert_eq!(it.found, it.expected, "{}", it.what));
         let contacts = scaffolds.as_ref().and_then(|it| it.contacts(team).unwrap()).map(|it| it.to_vec().unwrap());

@@ -7,6 +7,7 @@ use thresh_assembly::{Workload, mebibytes};
 use thresh_exchange::{Result, Team};
 use thresh_pool::Reservation;
 use thresh_reads::{Stamp, Stamper};
+use thresh_rules::library::GivenAs;
 
 use crate::config::Config;
 use crate::control::progress::Reporter;
@@ -14,15 +15,19 @@ use crate::job::context::{JobUpdates, Member};
 use crate::job::ingest::Reads;
 use crate::platform::Network;
 use crate::protocol::job_state::Outcome;
-use crate::source::Source;
+use crate::source::{Declared, Source};
 use crate::spec::host_part;
+use crate::task::Task;
 use crate::{duplicates, out};
 
 /// Ends the job if a file would count twice, or if OUT holds an assembly that it may not replace.
 pub(super) fn check(team: &Team, config: &Config, updates: &JobUpdates, reporter: &Reporter) -> Result<()> {
     let sources = updates.sources();
     // A node that names no reads may join any job of its name, and success would delete the reads that this one has saved.
-    if !config.spec.task.has_reads() && !sources.is_empty() {
+    // But the other hosts of `thresh scaffold` may name Hi-C.
+    let may_have_hic = config.spec.own_inputs && matches!(config.spec.task, Task::Scaffold(_));
+    let is_meant = |declared: &Declared| may_have_hic && declared.pairing.given_as == GivenAs::HiC;
+    if !config.spec.task.has_reads() && !sources.iter().all(|source| is_meant(&source.declared)) {
         let complaint = "an unfinished job of this name has reads; give this one another --job-name";
         return Err(reporter.fail(Outcome::Refused(complaint.to_owned())));
     }

@@ -12,7 +12,6 @@ use thresh_rules::chromosomes::regions::Bounds;
 use thresh_rules::library::GivenAs;
 
 use crate::entropy::{one_in, pick};
-use crate::evaluation::write_fasta;
 use crate::lanes::draw_scaled_lane;
 use crate::workload::{Workload, bases, reverse_complement};
 
@@ -20,6 +19,7 @@ pub const PHASES: [Phase; 3] = [Phase::named("load"), Phase::named("place"), Pha
 
 const CHROMOSOME: usize = 9000;
 const CONTIG: usize = 3000;
+const BATCH_LETTERS: [usize; 3] = [100, 700, 5000];
 const READ: usize = 80;
 const HIC_PAIRS: usize = 900;
 const ORDINARY_PAIRS: usize = 2200;
@@ -50,7 +50,7 @@ pub fn order_instead(workload: &mut Workload) {
     }
     let mut paths = Vec::from_iter(given.relative.iter().map(|records| write_fasta("relative".into(), records)));
     let genomes =
-        |assemblies: Vec<PathBuf>| EvaluationSpec { assemblies, batch_letters: pick(&[100, 700, 5000]), command: 0 };
+        |assemblies: Vec<PathBuf>| EvaluationSpec { assemblies, batch_letters: pick(&BATCH_LETTERS), command: 0 };
     let (has_hic, writes_contacts) = (libraries > 0, given.writes_contacts);
     let order = |paths| OrderSpec { genomes: genomes(paths), lacks_reads: !has_hic, writes_contacts };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
@@ -77,6 +77,14 @@ pub fn order_instead(workload: &mut Workload) {
         spec.task = Task::Scaffold(order(paths));
         workload.expected.chromosomes = Some(pool.install(|| scaffold(&contigs, &given, Bounds::USUAL, &spec.options)));
     }
+}
+
+/// Gives each letter a line, so that the file is large enough to be read in slices if the batches are small.
+fn write_fasta(path: PathBuf, records: &[Record]) -> PathBuf {
+    let wrap = |(name, letters): &Record| (name.clone(), letters.iter().flat_map(|&it| [it, b'\r', b'\n']).collect());
+    let path = crate::evaluation::write_fasta(path, &Vec::from_iter(records.iter().map(wrap)));
+    assert!(thresh_evaluate::FastaFile::slices(&path, BATCH_LETTERS[0], usize::MAX) > 2);
+    path
 }
 
 fn named(stem: &str, sequences: impl Iterator<Item = Vec<u8>>) -> Vec<Record> {

@@ -13,6 +13,9 @@ use thresh_rules::chromosomes::scaffolds::{Evidence, Totals};
 pub use self::scaffolding::Scaffolding;
 use crate::text::{exact, percent, plural};
 
+/// More libraries of Hi-C share one line of the log.
+const MOST_LISTED_LIBRARIES: usize = 4;
+
 /// What has ordered the contigs, and what has come of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chromosomes {
@@ -90,16 +93,16 @@ impl Chromosomes {
 
     /// The lines of the log, which the report has too.
     pub(crate) fn describe(&self) -> Vec<String> {
-        let libraries =
-            self.hic.iter().map(|HiCLibrary { files, counts: PairCounts { pairs, placed, distant, .. }, .. }| {
-                let share = |count: &u64| percent(*count as f64 / (*pairs).max(1) as f64);
-                let (files, pairs) = (files.join(","), plural(*pairs as usize, "pair"));
-                format!(
-                    "Hi-C: {} of the {pairs} in {files} were placed, and {} lie over 1 kb apart",
-                    share(placed),
-                    share(distant)
-                )
-            });
+        let together = if self.hic.len() > MOST_LISTED_LIBRARIES { self.hic.len() } else { 1 };
+        let libraries = self.hic.chunks(together).map(|libraries| {
+            let mut counts = PairCounts::default();
+            libraries.iter().for_each(|it| counts += it.counts);
+            let files = if let [one] = libraries { one.files.join(",") } else { format!("{together} libraries") };
+            let [placed, distant] =
+                [counts.placed, counts.distant].map(|it| percent(it as f64 / counts.pairs.max(1) as f64));
+            let pairs = plural(counts.pairs as usize, "pair");
+            format!("Hi-C: {placed} of the {pairs} in {files} were placed, and {distant} lie over 1 kb apart")
+        });
         libraries.chain(self.ordered_by.into_iter().flat_map(|evidence| self.describe_order(evidence))).collect()
     }
 

@@ -44,7 +44,6 @@ impl Evidence {
 }
 
 #[derive(Args)]
-#[command(mut_group("Evidence", |group| group.required(true)))]
 pub struct Scaffold {
     /// The contigs: FASTA, plain or compressed
     #[arg(long, value_name = "FASTA", value_hint = ValueHint::FilePath)]
@@ -80,6 +79,7 @@ impl Scaffold {
     pub fn into_job(self) -> Result<Job> {
         let Self { assembly, evidence, out, prefix, force, cluster } = self;
         ensure!(cluster.stream.is_empty(), "Hi-C is given as files; leave out --stream");
+        ensure!(evidence.is_given() || cluster.peers.is_some(), "give --hic, --relative or both");
         let task = Task::Scaffold(evidence.spec(&cluster, Some(&assembly))?);
         let counting = Assembly::counting(Files::default(), out, None, MinCount(None), force);
         let assembly = Assembly { evidence, prefix, unitigs: false, is_counting: false, ..counting };

@@ -17,11 +17,12 @@ use thresh_rules::Options;
 use thresh_rules::chromosomes::regions::Bounds;
 use thresh_table::Sample;
 
+use crate::args::lanes::distinct_paths;
 use crate::args::{Assembly, MOST_NODES, USUAL_K, parse_coverage, parse_size};
 use crate::host::allocation::Bound;
 use crate::host::machine;
 use crate::inputs;
-use crate::sizing::demand::Genome;
+use crate::sizing::demand::{CPU_FOR_ORDERING, Genome, TRAFFIC_FOR_ORDERING};
 use crate::sizing::input_size::{InputSize, likely_letters};
 use crate::sizing::resources::default_nodes;
 
@@ -163,8 +164,8 @@ fn parse_heterozygosity(text: &str) -> Result<f64, &'static str> {
 pub fn run(args: &Args) -> Result<()> {
     args.assembly.use_cram_reference();
     let (mut paths, options) = (args.assembly.paths()?, args.options()?);
-    let first_hic = 2 * args.assembly.mate_pairs.len();
-    let hic = Vec::from_iter(paths.drain(first_hic..first_hic + 2 * args.assembly.evidence.hic.len()));
+    let hic = distinct_paths(args.assembly.evidence.hic.iter().flatten().map(PathBuf::as_path))?;
+    paths.retain(|path| !hic.contains(path));
     let (sizes, mut genome) = if let Some((coverage, size)) = args.coverage.zip(options.genome_size) {
         ensure!(paths.is_empty(), "--coverage is for a plan without reads; leave out one or the other");
         let bases = coverage * size as f64;
@@ -193,7 +194,7 @@ fn counted<'a>(args: &Args, sizes: &'a [InputSize]) -> &'a [InputSize] {
     Some(&sizes[..sizes.len() - args.assembly.paths_of_long_reads()]).filter(|it| !it.is_empty()).unwrap_or(sizes)
 }
 
-/// What Hi-C and a relative add to a job. The factors are those of journal/chromosomes.md.
+/// What Hi-C and a relative add to a job.
 struct Ordering {
     hic_bases: u64,
     /// The packed bytes of both, of which each copy is saved.
@@ -210,8 +211,8 @@ impl Ordering {
         Ok(Self {
             hic_bases,
             saved_bytes: sizes.iter().map(InputSize::packed_bytes).sum::<u64>() + letters / 4,
-            sent_bytes: hic_bases * 3 / 2 + letters * 3,
-            cpu_seconds: (30.0 * hic_bases as f64 + 20.0 * letters as f64) / 1e9,
+            sent_bytes: TRAFFIC_FOR_ORDERING.of(hic_bases, letters) as u64,
+            cpu_seconds: CPU_FOR_ORDERING.of(hic_bases, letters) / 1e9,
         })
     }
 }

@@ -68,6 +68,19 @@ const PASSES_FOR_PILES: f64 = 2.0;
 /// A sample that is read less deeply than this has no piles.
 const LEAST_PILED_COVERAGE: f64 = 20.0;
 
+/// What ordering the contigs takes for each base of Hi-C, and for each of a relative.
+pub struct OrderingRates(f64, f64);
+
+/// These are of the runs at 16 Gb in `journal/chromosomes.md`.
+pub const TRAFFIC_FOR_ORDERING: OrderingRates = OrderingRates(1.2, 4.4);
+pub const CPU_FOR_ORDERING: OrderingRates = OrderingRates(15.0, 55.0);
+
+impl OrderingRates {
+    pub fn of(&self, hic_bases: u64, relative_bases: u64) -> f64 {
+        self.0 * hic_bases as f64 + self.1 * relative_bases as f64
+    }
+}
+
 /// What all nodes need together, for each base of the reads. Sizes are in bytes.
 #[derive(Clone, Copy)]
 pub struct Needs {

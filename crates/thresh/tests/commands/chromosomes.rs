@@ -142,6 +142,14 @@ fn only_one_host_needs_to_name_the_hic() {
     sandbox.run(&format!("reference -t 4 -o expected reads/long.fq {HIC} {RELATIVE}"));
     assert_same_scaffolds(&sandbox, "out", "expected");
     assert!(sandbox.fail(&format!("assemble -o alone reads/long.fq {RELATIVE} --contacts")).contains("needs --hic"));
+
+    sandbox.run(&format!("scaffold -t 2 --assembly out/contigs.fa {HIC} -o on-one"));
+    let job =
+        |name| format!("scaffold -t 1 -m 1G --job-name {name} --state-dir state# --assembly out/contigs.fa -o {name}");
+    assert_eq!(codes(sandbox.start_peers(&job("some"), &["", HIC, ""])), [0; 3], "{}", sandbox.logs());
+    assert_same_scaffolds(&sandbox, "some", "on-one");
+    assert!(!codes(sandbox.start_peers(&job("none"), &["", "", ""])).contains(&0));
+    assert!(sandbox.logs().contains("no host has given --hic"), "{}", sandbox.logs());
 }
 
 #[test]
