@@ -8,6 +8,7 @@
 //! Memory that is used again is resident as a whole, even the parts that a block leaves unused. The pool does not count
 //! those. So if the process stays above its ceiling without what is free, the pool is told to spill more.
 
+mod code;
 mod recent;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -22,6 +23,7 @@ use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use mimalloc::MiMalloc;
 use thresh_pool::PageHeap;
 
+use self::code::Code;
 use self::recent::{Block, RecentBlocks, block_bytes};
 
 const STEP_BYTES: usize = 512 << 10;
@@ -133,7 +135,7 @@ pub fn open_heap(memory: u64, ceiling: u64, threads: usize) {
         && let Ok(statm) = thresh_files::open_input("/proc/self/statm")
         && let Ok(heap) = PageHeap::new(2 * memory as usize)
     {
-        let (addresses, ceiling) = (heap.addresses(), ceiling as usize);
+        let (addresses, ceiling, code) = (heap.addresses(), ceiling as usize, Code::find());
         let (heap, recent) = (Box::new(Mutex::new(heap)), (0..=threads).map(|_| Mutex::default()).collect());
         let large_bytes = (threads * LARGE_BYTES_PER_THREAD).clamp(LARGE_BYTES.0, LARGE_BYTES.1);
         NODE.get_or_init(|| NodeHeap {
@@ -142,6 +144,7 @@ pub fn open_heap(memory: u64, ceiling: u64, threads: usize) {
             recent,
             large_bytes,
             statm,
+            code,
             ceiling,
             step_bytes: STEP_BYTES.into(),
         });
@@ -175,6 +178,7 @@ struct NodeHeap {
     recent: Box<[Mutex<RecentBlocks>]>,
     large_bytes: usize,
     statm: File,
+    code: Option<Code>,
     ceiling: usize,
     step_bytes: AtomicUsize,
 }
@@ -235,6 +239,7 @@ impl NodeHeap {
                 disable_huge_pages();
                 self.with(|heap| heap.release_clean());
             });
+            self.code.iter().for_each(Code::unmap);
             !self.release(bytes)
         };
         thresh_pool::note_process_full(stays_full);
