@@ -121,11 +121,17 @@ impl Link {
             port.ping();
         }
         let interval = self.ping_interval();
-        let mut ends_step = false;
+        let (mut ends_step, mut quiet) = (false, Duration::ZERO);
         loop {
-            let idle = if self.pings_tails && ends_step { TAIL_PING_DELAY } else { interval };
+            let left = interval.saturating_sub(std::mem::take(&mut quiet));
+            let idle = if self.pings_tails && ends_step { TAIL_PING_DELAY } else { left };
             if taken.is_none() {
                 let Ok(outgoing) = timeout(idle, queue.recv()).await else {
+                    // A frame that another thread has written meanwhile has served as a ping.
+                    if let Some(written) = port.written_directly.lock().take().filter(|_| !ends_step) {
+                        quiet = written.elapsed();
+                        continue;
+                    }
                     let has_arrived =
                         ends_step && port.kernel.lock().as_ref().is_some_and(|it| it.is_all_acknowledged());
                     if !(self.pings_tails && has_arrived) {
@@ -366,6 +372,17 @@ mod tests {
             let kinds = bytes.chunks(frame::OVERHEAD).map(|it| Frame::parse(&it[frame::PREFIX..]).unwrap().kind);
             assert_eq!(Vec::from_iter(kinds), [Kind::Value, Kind::Ping][..1 + usize::from(spans_hosts)]);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_that_is_written_directly_puts_the_next_ping_off_by_one_interval() {
+        let ((near, mut far), setup) = (tokio::io::duplex(1024), first_of(2, false));
+        let (interval, team) = (setup.link_timeout / PINGS_PER_TIMEOUT, Team::new(setup, vec![near]));
+        tokio::time::sleep(interval * 2 / 3).await;
+        team.switch.ports[0].write_or_send(Outgoing::new(1, Kind::Messages, 0), team.gauges());
+        let written = Instant::now();
+        far.read_exact(&mut [0; 2 * frame::OVERHEAD]).await.unwrap();
+        assert_eq!(written.elapsed().as_secs(), interval.as_secs());
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,7 +1,7 @@
 //! One node's end of all its links. A message is either delivered on this node, or added to a frame for its next hop.
 //!
-//! Each link has a *port* here. A port collects small messages in a *staged* frame until that is full, and then queues
-//! the frame for the link's writer. Every waiting byte holds a credit from the node's send budget.
+//! Each link has a *port* here. A port collects small messages in a *staged* frame until that is full, and then writes
+//! the frame, or queues it if the link is busy. Every waiting byte holds a credit from the node's send budget.
 
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, Weak};
@@ -53,6 +53,8 @@ pub(crate) struct Port {
     /// Lets one thread at a time write directly. Such a thread never waits for the peer, so the others can afford to
     /// wait for it.
     turn: Mutex<()>,
+    /// When that was last done.
+    pub written_directly: Mutex<Option<Instant>>,
 }
 
 impl Port {
@@ -86,9 +88,10 @@ impl Port {
         None
     }
 
-    /// Writes a frame without a credit in the same way, or else queues it.
+    /// Writes a frame in the same way, or else queues it.
     pub fn write_or_send(&self, outgoing: Outgoing, gauges: &Gauges) {
         let Some(mut writer) = self.idle_writer() else { return self.send(outgoing) };
+        self.used_in.fetch_max(outgoing.step, SeqCst);
         gauges.count_frame(outgoing.frame.len());
         writer.begin_frame(outgoing, self.transit.stamp());
         if !writer.is_flushed() {
@@ -96,9 +99,12 @@ impl Port {
         }
     }
 
+    /// The caller must write a frame with it.
     fn idle_writer(&self) -> Option<tokio::sync::OwnedMutexGuard<Writer>> {
         let writer = self.writer.upgrade()?.try_lock_owned().ok();
-        writer.filter(|writer| writer.is_flushed() && self.unwritten.load(SeqCst) == 0)
+        let writer = writer.filter(|writer| writer.is_flushed() && self.unwritten.load(SeqCst) == 0)?;
+        *self.written_directly.lock() = Some(Instant::now());
+        Some(writer)
     }
 }
 
@@ -182,6 +188,7 @@ impl Switch {
                     unwritten: AtomicUsize::new(0),
                     writer,
                     turn: Mutex::default(),
+                    written_directly: Mutex::default(),
                 },
                 drain,
             )
@@ -257,7 +264,7 @@ impl Switch {
         let lacks_room = |outgoing: &mut Outgoing| outgoing.frame.len() + message.size() > frame_size;
         let mut staged = port.staged.lock();
         if let Some(full) = staged.take_if(lacks_room) {
-            port.send(full);
+            port.write_or_send(full, &self.gauges);
         }
         let outgoing = staged.get_or_insert_with(|| Outgoing::new(step, Kind::Messages, message.size()));
         if outgoing.frame.len() + message.size() > outgoing.frame.capacity().max(SMALL_FRAME) {
@@ -269,7 +276,7 @@ impl Switch {
         outgoing.add_credit(credit);
         // If another message of this size would not fit, the frame need not wait for it.
         if let Some(full) = staged.take_if(|outgoing| lacks_room(outgoing) || message.tag >= frame::LEAST_URGENT_TAG) {
-            port.send(full);
+            port.write_or_send(full, &self.gauges);
         }
     }
 

@@ -1,7 +1,7 @@
-//! The writing half of a connection, which the link's task shares with the threads that have large messages for it.
+//! The writing half of a connection, which the link's task shares with the threads that fill its frames.
 //!
-//! Handing a message to the task means copying it into a frame, which the task then has to fetch from another core's
-//! cache. So a thread that finds the link idle writes its message directly. It never waits, however. Whatever the
+//! Handing a frame to the task means waking that, and it then has to fetch the frame from another core's
+//! cache. So a thread that finds the link idle writes its frame or its large message directly. It never waits, however. Whatever the
 //! connection does not accept at once is left to the task, which finishes it before it writes any other frame.
 
 use std::io::{self, ErrorKind, IoSlice};
@@ -88,14 +88,14 @@ impl Writer {
         self.write_at_once(&mut [IoSlice::new(&head), IoSlice::new(message.bytes)], Some(credit));
     }
 
-    /// The same for any frame that holds no credit.
-    pub fn begin_frame(&mut self, Outgoing { mut frame, step, kind, .. }: Outgoing, stamp: Stamp) {
+    /// The same for any frame.
+    pub fn begin_frame(&mut self, Outgoing { mut frame, step, kind, credit }: Outgoing, stamp: Stamp) {
         assert!(self.is_flushed(), "frames are written one after another");
         let len = frame.len();
         frame::seal(&mut frame, len, self.take_number(), step, kind, stamp);
         let frame = Arc::new(frame);
         self.keep(|| frame.clone());
-        self.write_at_once(&mut [IoSlice::new(&frame)], None);
+        self.write_at_once(&mut [IoSlice::new(&frame)], credit);
     }
 
     fn keep(&self, frame: impl FnOnce() -> Arc<Vec<u8>>) {

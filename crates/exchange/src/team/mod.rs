@@ -48,7 +48,7 @@ use crate::{Capacity, Gauges, Inflow, Interrupted, Presence, Request, Result, Sc
 
 /// One node's membership of a team. Dropping it closes its links, which interrupts the peers.
 pub struct Team {
-    switch: Arc<Switch>,
+    pub(crate) switch: Arc<Switch>,
     /// For each port, the channel on which the peer's values for reductions arrive.
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
