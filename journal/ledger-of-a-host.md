@@ -25,7 +25,7 @@ The profile is flat. The kernel has a quarter, of which fresh pages are a third.
 
 | Change | Gain by itself | For the full job, estimated |
 |---|---|---|
-| [A frame fits in one packet](packets.md) | See there | |
+| [A frame fits in one packet, and is written by the thread that fills it](packets.md) | On 60 hosts, 17% fewer packets and about 3% less CPU time | 4 CPU seconds |
 | [Marks are counted in groups that fit in the cache](../crates/assembly/src/piles/counter.rs) | A bucket of 16 million takes 9.5 ns a mark instead of 21, in a copy of the two loops. One of 100,000 takes 9 either way | 1.3 CPU seconds, on four tasks that cannot move |
 | [A record leaves out the empty bytes of its first and last word](../crates/shuffle/src/message.rs) | On 16 hosts, 1.641 bytes a base fell to 1.618 at 40x. An inbred at 13x went from 2.449 to 2.391, with the other changes of that hour | 120 MB, all of them late. Each record had a header of two bytes there already |
 
