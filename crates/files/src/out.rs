@@ -49,6 +49,11 @@ pub fn held_request(out: &Path) -> io::Result<Option<(u64, Value)>> {
     open(out)?.map_or(Ok(None), |out| Ok(held_receipt(&out)?.map(|receipt| (receipt.id, receipt.request))))
 }
 
+/// Makes the names in OUT outlast a power cut, in case their publisher has not.
+pub fn sync(out: &Path) -> io::Result<()> {
+    Folder::named(out)?.sync()
+}
+
 /// The names that the files of that assembly were given. There are none if its receipt cannot be read.
 pub fn held_names(out: &Path) -> Vec<String> {
     let receipt = open(out).ok().flatten().and_then(|out| held_receipt(&out).ok()?);

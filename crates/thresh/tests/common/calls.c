@@ -11,6 +11,7 @@
 //   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
 //   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
+//   LAST_RENAME a thread stands still once it has given a file a path that ends in this
 //   SLOW_SEEKS  each tiny read of a file whose path contains this takes 10 ms, and appends `seek` to SEEN
 //   UNREADABLE  no read at an offset succeeds in the file with this path
 //   NO_LOOKS    every look at a path that contains this fails, as on a stale mount
@@ -125,6 +126,8 @@ int fchmod(int file, mode_t mode) { return getenv("FIXED_MODES") ? 0 : REAL(fchm
 
 int rename(const char *from, const char *to) {
     if (fails() || REAL(rename)(from, to) != 0) return -1;
+    const char *last = getenv("LAST_RENAME");
+    while (last && strlen(to) >= strlen(last) && !strcmp(to + strlen(to) - strlen(last), last)) pause();
     if (!getenv("LOST_ANSWER")) return 0;
     errno = ENOENT;
     return -1;

@@ -209,6 +209,32 @@ fn reach_time_limit(slurm: &Slurm) {
     slurm.run("touch time-is-up");
 }
 
+/// Whether the script has requeued its job when it has so many seconds left, and each of its attempts runs this in place of `srun`.
+fn requeues_within(seconds: u32, attempt: &str) -> bool {
+    let script = format!(
+        r#"export last=$(($(date +%s) + {seconds})) THRESH_TIME_TO_STOP={seconds} SLURM_JOB_NUM_NODES=2
+        srun() {{ [[ $* = *assemble* ]] || return 0; {attempt}; }}
+        squeue() {{ [ -e raised ] && echo 0 $((last + 1000)) || echo 0 $last; }}
+        scontrol() {{ [ $1 = requeue ] && (($(date +%s) < last)) && touch requeued; }}
+        thresh() {{ false; }}
+        export -f srun squeue scontrol thresh; bash "$0" out &> /dev/null"#
+    );
+    let folder = tempfile::tempdir().unwrap();
+    std::process::Command::new("bash").args(["-c", &script, EXAMPLE]).current_dir(&folder).status().unwrap();
+    folder.path().join("requeued").exists()
+}
+
+#[test]
+fn the_example_is_requeued_in_time_though_srun_waits_for_a_dead_host() {
+    assert!(requeues_within(12, "trap '' TERM USR1; read -rt 20 <> <(:); return 75"));
+}
+
+#[test]
+fn the_example_is_requeued_if_only_a_later_attempt_has_finished_no_stage() {
+    assert!(!requeues_within(60, "return 1"));
+    assert!(requeues_within(60, "mkdir first && touch raised && return 75; rm raised; return 1"));
+}
+
 /// The watchers end at once here, so their number may be another process's by the end of the script.
 #[test]
 fn the_example_signals_no_process_that_has_ended() {

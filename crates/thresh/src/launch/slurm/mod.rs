@@ -159,7 +159,12 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
         end.outcome = success_in(out);
     } else if matches!(end.outcome, Outcome::Failed(_)) && termination::is_time_up() {
         end.outcome = SavedWork::in_folder(&folder).outcome_since(&earlier_work);
-        has_moved = task.move_to_out(&folder, &attempt.placement, &cleanup);
+        has_moved = !missed.has_published() && task.move_to_out(&folder, &attempt.placement, &cleanup);
+        // The publisher may have been stopped a moment later than this task.
+        if missed.has_published() {
+            end.outcome = success_in(out);
+            cleanup.run(&shared, &end.outcome, Some(&end));
+        }
     }
     [&shared, &home].into_iter().for_each(|it| cleanup.tidy_home(it, Some(&end.outcome)));
     cleanup.run(&state, &end.outcome, Some(&end));

@@ -129,3 +129,16 @@ fn a_client_may_be_given_the_state_folder_of_a_task() {
     let _tasks = start_streams(&sandbox, 0, &[1, 2]);
     sandbox.run("submit -o out --state-dir host-1/state --timeout 20 --stream early 0.fq");
 }
+
+#[test]
+fn tasks_whose_time_is_up_just_after_publishing_succeed_and_leave_no_state() {
+    let sandbox = sandbox();
+    let mut commands = sandbox.tasks(0, &[0, 1, 2], &format!("assemble {OPTIONS} -o out 0.fq 1.fq"));
+    let start = |it| sandbox.spawn(sandbox.watch_syncs(it).env("LAST_RENAME", "/contigs.fa"));
+    let mut tasks = Vec::from_iter(commands.iter_mut().map(start));
+    sandbox.wait_for("out/contigs.fa", &mut tasks[0]);
+    tasks.iter().for_each(|task| kill_process(Pid::from_child(&task.0), Signal::USR1).unwrap());
+    assert_eq!(codes(tasks), [0; 3], "{}", sandbox.logs());
+    sandbox.assert_same("out", "expected", "after the stop");
+    assert!(!sandbox.path("out/state").exists(), "{:?}", sandbox.list("out/state"));
+}
