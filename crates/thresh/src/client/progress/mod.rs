@@ -125,6 +125,8 @@ impl Narrator {
         }
         let mut parts = vec![match status.phase {
             Phase::START if status.epoch == 0 => "gathering the nodes".to_owned(),
+            // Those of the first team count as members only once they have met.
+            Phase::START if status.epoch == 1 => "connecting the nodes".to_owned(),
             Phase::START => format!("connecting a team of {}", members(status).count()),
             phase if status.k > 0 => format!("{phase} at k={}", status.k),
             phase => phase.to_string(),
