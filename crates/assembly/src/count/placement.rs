@@ -1,12 +1,12 @@
 //! Decides which node owns each shard. Every node computes the same answer from the inventories of all nodes.
 //!
 //! A shard stays on the node where most of its work has already been done. The other shards are dealt out, heaviest first,
-//! each to the node that has the least left to count in proportion to its speed. A tie goes to the faster node, and then to
+//! each to the node that would be the first to have counted it, given its speed and what it has left. A tie goes to the faster node, and then to
 //! the higher rank. That is because the heaviest shard needs the most memory, and the lowest ranks already use more
 //! than the others for reductions and for leading the job.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -84,15 +84,21 @@ pub(super) fn place(
             loads[*rank] += burden(*rank, *weight);
         }
     }
-    let mut by_load: BTreeSet<_> = (0..).zip(loads).map(|(rank, load)| (load, Reverse((shares[rank], rank)))).collect();
+    let mut by_share = BTreeMap::<u64, BTreeSet<_>>::new();
+    for (rank, load) in loads.into_iter().enumerate() {
+        by_share.entry(shares[rank]).or_default().insert((load, Reverse(rank)));
+    }
     let mut unplaced: Vec<usize> = (0..weights.len()).filter(|&shard| placed[shard].is_none()).collect();
     unplaced.sort_by_key(|&shard| Reverse(weights[shard]));
     let mut next_waves = vec![waves.iter().cycle(); inventories.len()];
     for shard in unplaced {
-        let (load, Reverse((share, rank))) = by_load.pop_first().expect("a team has members");
+        let with_it = |&(load, Reverse(rank)): &(u64, _)| (load + burden(rank, weights[shard].max(1)), Reverse(rank));
+        let alike = by_share.values_mut().rev().min_by_key(|it| it.first().map(|first| with_it(first).0));
+        let alike = alike.expect("a team has members");
+        let (load, Reverse(rank)) = with_it(&alike.pop_first().expect("some member has this share"));
+        alike.insert((load, Reverse(rank)));
         let wave = next_waves[rank].next().expect("there is a wave");
         placed[shard] = Some((rank, ShardSource::Incomplete(inventories[rank].inboxes.len() + wave)));
-        by_load.insert((load + burden(rank, weights[shard].max(1)), Reverse((share, rank))));
     }
     placed.into_iter().flatten().collect()
 }
@@ -119,6 +125,13 @@ mod tests {
             (2, new),
         ];
         assert_eq!(place(&inventories, &[9, 9, 9, 9, 4, 5], &[FULL_SHARE; 3], &[0]), expected);
+    }
+
+    #[test]
+    fn a_small_member_gets_no_shard_that_it_would_finish_after_the_others() {
+        let shares = [FULL_SHARE / 4, FULL_SHARE, FULL_SHARE];
+        let placement = place(&vec![Inventory::default(); 3], &[10; 14], &shares, &[0]);
+        assert_eq!(placement.iter().filter(|place| place.0 == 0).count(), 1);
     }
 
     #[test]

@@ -228,7 +228,7 @@ fn resources(job: &Job, peers: &[String], node_id: usize) -> Result<Resources> {
 fn room_for(config: &Config, state: Option<&StateDir>) -> DiskRoom {
     let free_bytes = state.map_or(0, StateDir::free_bytes);
     let filesystem = state.and_then(StateDir::filesystem).unwrap_or_else(thresh_files::unique_number);
-    DiskRoom { free_bytes, filesystem, packed_per_byte: input_size::packed_per_byte(&config.inputs) }
+    DiskRoom { free_bytes, filesystem, packed_per_byte: input_size::packed_per_byte(&config.inputs, config.threads) }
 }
 
 /// A forced run takes forced commands on other hosts for restarts of its nodes, and they would succeed with its contigs. So

@@ -29,8 +29,8 @@ pub struct InputSize {
 }
 
 /// Estimates the bytes of packed batches for each byte of these inputs' files. The whole job waits for that, so it opens only
-/// a few of those whose names end alike. A file that cannot be read counts for nothing, and is reported when the job reads it.
-pub fn packed_per_byte(inputs: &[Declared]) -> f64 {
+/// a few of those whose names end alike, and no more than it has `threads`. A file that cannot be read counts for nothing, and is reported when the job reads it.
+pub fn packed_per_byte(inputs: &[Declared], threads: usize) -> f64 {
     let mut by_endings = BTreeMap::<Vec<&str>, Vec<_>>::new();
     for input in inputs {
         if let SourceKind::File(facts) = input.kind {
@@ -40,7 +40,7 @@ pub fn packed_per_byte(inputs: &[Declared]) -> f64 {
     }
     let packed = |path: &str| InputSize::of(Path::new(path)).map_or(0, |it| it.packed_bytes());
     let packed_and_size = |lanes: Vec<(&Declared, u64)>| {
-        let sampled = lanes.par_iter().step_by(lanes.len().div_ceil(SAMPLED_LANES));
+        let sampled = lanes.par_iter().step_by(lanes.len().div_ceil(SAMPLED_LANES.min(threads)));
         let packed: u64 =
             sampled.clone().map(|(lane, _)| lane.files().files().map(|path| packed(path)).sum::<u64>()).sum();
         let size: u64 = lanes.iter().map(|(_, size)| size).sum();

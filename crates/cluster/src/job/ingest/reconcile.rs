@@ -140,7 +140,7 @@ pub(super) fn reconcile_replicas(
     let divide = |(totals, groups)| {
         (
             totals,
-            Division::new(&groups, team.size()),
+            Division::new(&groups, &Vec::from_iter(team.capacities().iter().map(|it| it.threads))),
             if member.is_under_churn { short_of_batches(&groups, team.size()) } else { Vec::new() },
         )
     };
