@@ -33,6 +33,8 @@ pub const RECORD: &str = "record.json";
 
 /// The beginnings of the names that are deleted before the rest, in this order.
 const DELETED_FIRST: [&str; 2] = [MANIFESTS, "batches-"];
+/// Files of this size are deleted side by side.
+const LARGE_BYTES: u64 = 16 << 20;
 const MANIFESTS: &str = "manifest-";
 
 /// Says whose a folder is.
@@ -53,20 +55,24 @@ impl JobFolder {
         let (parent, name) = split(&self.0)?;
         let parent = Folder::named(parent)?;
         parent.create_folder(&name).or_else(|error| if parent.has(&name)? { Ok(()) } else { Err(error) })?;
-        self.list()?.ok_or_else(|| parent.refusal(&name, REMEDY))?;
+        self.look(|_| Ok(()))?.ok_or_else(|| parent.refusal(&name, REMEDY))?;
         parent.sync()
     }
 
     /// The names in it, or `None` if it is not a folder of this user's. Fails if others can change it.
     pub fn list(&self) -> io::Result<Option<Vec<String>>> {
+        self.look(Folder::list)
+    }
+
+    fn look<T>(&self, read: impl Fn(&Folder) -> io::Result<T>) -> io::Result<Option<T>> {
         let (parent, name) = split(&self.0)?;
         let parent = Folder::named(parent)?;
-        let list = |folder: Folder| {
+        let look = |folder: Folder| {
             parent.fix_name(&name, &folder)?;
-            Ok((parent.protects(&folder)?, folder.list()?))
+            Ok((parent.protects(&folder)?, read(&folder)?))
         };
-        match parent.again_if_replaced(|| parent.users_folder(&name, REMEDY).and_then(list)) {
-            Ok((true, names)) => Ok(Some(names)),
+        match parent.again_if_replaced(|| parent.users_folder(&name, REMEDY).and_then(look)) {
+            Ok((true, found)) => Ok(Some(found)),
             Ok((false, _)) => Err(parent.refusal(&name, REMEDY)),
             Err(error) if is_gone(&error) || error.kind() == ErrorKind::AlreadyExists => Ok(None),
             Err(error) => Err(error),
@@ -436,14 +442,17 @@ fn remove_in_order(folder: &Folder, is_ours: impl Fn(&str) -> bool) -> io::Resul
     };
     names.sort_by_key(turn);
     for names in names.chunk_by(|a, b| turn(a) == turn(b)) {
-        // Deleting saved batches takes a while, since the system has to free all of their pages. They are listed side by side,
-        // among many small files, so each thread takes one name at a time.
-        let left = parking_lot::Mutex::new(names.iter());
+        // Deleting a large file takes a while, since the system has to free all of its pages. For a small one, a thread costs more than
+        // it saves, above all in a process that clears a thousand folders.
+        let is_large =
+            |name: &&String| folder.own_file(name).is_ok_and(|it| it.is_some_and(|it| it.len() >= LARGE_BYTES));
+        let (left, large) =
+            (parking_lot::Mutex::new(names.iter()), names.iter().skip(1).filter(is_large).take(3).count());
         std::thread::scope(|scope| {
             let remove =
                 || std::iter::from_fn(|| left.lock().next()).try_for_each(|it| destructive::remove_file(folder, it));
-            let threads: Vec<_> = (0..names.len().min(4)).map(|_| scope.spawn(remove)).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("deleting does not panic"))
+            let threads: Vec<_> = (0..large).map(|_| scope.spawn(remove)).collect();
+            threads.into_iter().fold(remove(), |all, thread| all.and(thread.join().expect("deleting does not panic")))
         })?;
         // A manifest that came back after a power cut would revive a job that has ended.
         if names[0].starts_with(MANIFESTS) {
