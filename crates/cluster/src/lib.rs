@@ -29,6 +29,7 @@ mod control;
 mod copier;
 mod cores;
 mod duplicates;
+mod early_links;
 mod epochs;
 mod greeting;
 mod job;
