@@ -36,7 +36,8 @@ pub fn a_sick_host_costs_at_most_twice_the_time_and_ten_seconds() -> Script {
     let (mut job, sick) = loaded();
     let undisturbed = job.time_for_batches(1000) * 10;
     sicken(&mut job, vec![sick], THIN);
-    let took = job.time_for_batches(10_000);
+    // One wait may take a minute at most, which is often less than the limit.
+    let took = job.time_for_batches(5000) + job.time_for_batches(5000);
     assert!(took < 2 * undisturbed + seconds(10), "it took {took:?}, against {undisturbed:?}");
     assert!(job.status().faults.iter().all(|fault| fault.node == Some(sick)), "{:?}", job.status().faults);
     job
