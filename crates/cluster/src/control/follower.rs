@@ -79,6 +79,8 @@ pub(crate) struct Contact {
     does_team_copy: bool,
     /// See [`JobUpdate::has_job_begun`].
     pub has_job_begun: bool,
+    /// See [`JobUpdate::leaders_inputs`].
+    leaders_inputs: Option<u64>,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
     /// Whether this node or another has found a process gone while it was still in touch, and so would have heard had the
@@ -325,7 +327,7 @@ impl Follower {
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
                             let (answered, does_team_copy) = (Some((route, Instant::now())), latest.does_team_copy);
-                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, handover: latest.handover, does_team_copy, has_job_begun: latest.has_job_begun, ..Contact::default() });
+                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, handover: latest.handover, does_team_copy, has_job_begun: latest.has_job_begun, leaders_inputs: latest.leaders_inputs, ..Contact::default() });
                             return Ok(*latest);
                         }
                         Ok(Response::Refused(reason)) => {
@@ -432,7 +434,7 @@ impl Follower {
             self.look_for_ip(route.via.unwrap_or(route.to)).await;
         }
         let Config { location, inputs, node, incarnation, .. } = &*self.config;
-        let known = self.job_update.borrow().clone();
+        let (known, contact) = (self.job_update.borrow().clone(), *self.contact.borrow());
         // The leader may be waiting to hear that this node's disk has recovered.
         let has_recovered =
             !self.store.was_read_whole() && !self.store.has_gaps() && self.progress.report().job.is_none();
@@ -474,6 +476,7 @@ impl Follower {
             jobs_beside: self.config.jobs_beside.clone(),
             has_published: out::may_have_published(&self.config, self.manifest.inspect(JobManifest::key)),
             stop: known.stop,
+            last_leader: contact.last_leader().map(|node| (node, contact.leaders_inputs)),
         });
         let report = Report {
             is_stuck: self.store.sync_age() > LEAST_LINK_TIMEOUT
@@ -493,7 +496,7 @@ impl Follower {
             hello_bytes: self.hello_bytes(),
             is_forwarded: route.via.is_some(),
             report,
-            version: self.contact.borrow().version,
+            version: contact.version,
             sources_version: known.sources.map(|_| known.sources_version),
             foreign_version: (known.job != 0 && known.leader != route.to).then_some(known.version),
         };

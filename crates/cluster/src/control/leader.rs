@@ -248,6 +248,7 @@ impl Leader {
             (latest.admitted, latest.handover) = (admitted, term.coordinator.handover());
             latest.does_team_copy = term.coordinator.does_team_copy;
             latest.has_job_begun = term.coordinator.has_job_begun;
+            latest.leaders_inputs = term.coordinator.own_inputs_for(node);
             latest.addresses = (addresses != self.rpc.addresses.digest()).then(|| self.rpc.addresses.list());
             if sources_version == Some(latest.sources_version) {
                 (latest.sources, latest.arguments) = (None, None);

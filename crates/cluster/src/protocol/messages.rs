@@ -98,6 +98,8 @@ pub(crate) struct Hello {
     pub has_published: bool,
     /// How a client has asked the job to end, if an earlier leader has told it so.
     pub stop: Option<Stop>,
+    /// The last leader that it has had, with the [`JobUpdate::leaders_inputs`] of that one's last answer.
+    pub last_leader: Option<(usize, Option<u64>)>,
 }
 
 impl Hello {
@@ -321,13 +323,15 @@ impl Heartbeat {
 /// What the leader tells a node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobUpdate {
-    /// Differs whenever the rest does, apart from the next three.
+    /// Differs whenever the rest does, apart from the next four.
     pub version: u64,
     pub handover: Handover,
     /// Whether there is a team at work that can spread copies as widely as all live nodes could.
     pub does_team_copy: bool,
     /// Whether any node has worked on the job. Until one has, it may be on no disk, and be drawn anew.
     pub has_job_begun: bool,
+    /// A digest of the inputs that the leader's own node names, if a job may begin without that node once it has died.
+    pub leaders_inputs: Option<u64>,
     pub job: u64,
     /// The earlier jobs that some node knows to have succeeded, so that their batches are no longer needed.
     pub finished_jobs: Vec<u64>,

@@ -480,7 +480,10 @@ fn inputs_of_absent(roster: &Roster) -> BTreeMap<usize, Vec<Arc<Declared>>> {
     let absent = roster.unheard_nodes();
     let shared = (roster.config.spec.own_inputs && !absent.is_empty()).then(|| shared_files(roster)).flatten();
     let named = |node| early_losses::inputs_of(roster, node).filter(|_| roster.config.spec.own_inputs);
-    absent.into_iter().filter_map(|node| Some((node, shared.or_else(|| named(node))?.clone()))).collect()
+    absent
+        .into_iter()
+        .filter_map(|node| Some((node, shared.map(Vec::as_slice).or_else(|| named(node))?.to_vec())))
+        .collect()
 }
 
 /// The job with this id that has all that the nodes name, and that absent ones are taken to.

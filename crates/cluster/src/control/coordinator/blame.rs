@@ -51,7 +51,8 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         host_of.insert(node, host);
         efforts.entry(host).or_default().push(report.effort);
     }
-    let networks = slow_links.networks(&efforts, &host_of, passed / roster.manifest().view.link_timeout.as_secs_f32());
+    let (time_outs, delaying) = (passed / roster.manifest().view.link_timeout.as_secs_f32(), roster.delaying_host());
+    let networks = slow_links.networks(&efforts, &host_of, time_outs, |host| delaying == Some(roster.host_of(host)));
     // The nodes of a host share its disk and its network, so these are their means. The frames are of the node that gets the most.
     let hosts = BTreeMap::from_iter(efforts.iter().map(|(&host, efforts)| {
         let mean = |figure: fn(&Effort) -> f32| efforts.iter().map(figure).sum::<f32>() / efforts.len() as f32;

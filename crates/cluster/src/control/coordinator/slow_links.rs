@@ -6,6 +6,7 @@
 //!
 //! If one link is all that is slow, its ends come out nearly alike. The one that has moved more data is then given the benefit
 //! of the doubt. Otherwise its other links, which are a little busy because they work, would tip the scales against it.
+//! But heartbeats have connections of their own, so an end that delays those too gets no such benefit.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,8 @@ use crate::protocol::messages::Effort;
 
 /// The links of an end that moves all the data must be slower by this part than those of an end that moves none.
 const BENEFIT: f32 = 0.6;
+/// The links of an end that delays heartbeats count so many times.
+const WEIGHT_OF_DELAYS: f32 = 4.0;
 
 /// A host's links to the host of this node, or those that no report names, with the part of the time that they were busy.
 pub(super) type BusyLinks = (Option<usize>, f32);
@@ -43,6 +46,7 @@ impl SlowLinks {
         hosts: &BTreeMap<usize, Vec<Effort>>,
         host_of: &BTreeMap<usize, usize>,
         passed: f32,
+        delays_heartbeats: impl Fn(usize) -> bool,
     ) -> BTreeMap<usize, Network> {
         let mut networks = BTreeMap::from_iter(hosts.keys().map(|&host| (host, Network::default())));
         // With two hosts, a slow link could be the fault of either.
@@ -69,8 +73,10 @@ impl SlowLinks {
         let carried_by = |it: &Effort| it.links().map(|link| link.speed).sum::<f32>().max(it.speed);
         let carried = |host| hosts[&host].iter().map(carried_by).sum::<f32>();
         for (&(a, b), &busy) in &named {
-            let suspicion =
-                |end, other| self.0[&end] * (1.0 + BENEFIT * carried(other) / (carried(a) + carried(b) + 1.0));
+            let suspicion = |end, other| {
+                let weight = if delays_heartbeats(end) { WEIGHT_OF_DELAYS } else { 1.0 };
+                self.0[&end] * weight * (1.0 + BENEFIT * carried(other) / (carried(a) + carried(b) + 1.0))
+            };
             let (worse, partner) = if (suspicion(a, b), a) > (suspicion(b, a), b) { (a, b) } else { (b, a) };
             let network = networks.entry(worse).or_default();
             network.links.push((Some(partner), busy));

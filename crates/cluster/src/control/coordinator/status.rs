@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::admission::refusal;
-use super::roster::Follower;
+use super::roster::{Follower, early_losses};
 use super::{Coordinator, succession};
 use crate::control::raft::voters;
 use crate::protocol::Response;
@@ -22,6 +22,11 @@ impl Coordinator {
 
     pub fn handover(&self) -> Handover {
         Handover { debtor: self.holdups.debtor(), trouble: self.deadline.trouble(self.roster.now) }
+    }
+
+    /// Gives [`JobUpdate::leaders_inputs`] for this node.
+    pub fn own_inputs_for(&self, node: usize) -> Option<u64> {
+        early_losses::leaders_inputs(&self.roster, node)
     }
 
     pub fn unheard_nodes(&self) -> Vec<usize> {

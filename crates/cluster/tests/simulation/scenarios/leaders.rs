@@ -94,6 +94,34 @@ pub fn peers_begin_without_one_that_has_died_while_they_awaited_the_last() -> Sc
     job
 }
 
+pub fn peers_begin_without_a_leader_that_has_died_while_they_awaited_the_last() -> Script {
+    let hosts = pick(&[5, 9]);
+    let mut job = Script::of_peers(&Vec::from_iter(0..hosts));
+    job.start(0..hosts - 1);
+    job.wait(seconds(4));
+    job.kill([job.status().leader]);
+    job.wait(seconds(pick(&[0, 2, 20])));
+    job.start([hosts - 1]);
+    job.wait(seconds(5));
+    assert!(job.judge().teams().is_empty());
+    job.await_whole_team();
+    job
+}
+
+/// Their predecessors might have made a job with it after its last word to the others.
+pub fn peers_that_have_come_since_a_leader_was_lost_wait_for_it() -> Script {
+    let mut job = Script::of_peers(&Vec::from_iter(0..9));
+    job.start(0..5);
+    job.wait(seconds(4));
+    let leader = job.status().leader;
+    job.kill([leader]);
+    job.start(5..9);
+    job.wait(seconds(60));
+    assert!(job.judge().teams().is_empty());
+    job.start_crashed();
+    job
+}
+
 /// Their predecessors might have made a job with that one since it was heard.
 pub fn peers_that_have_come_since_one_was_lost_wait_for_it() -> Script {
     let mut job = Script::of_peers(&Vec::from_iter(0..9));

@@ -68,8 +68,19 @@ pub fn a_sick_host_that_holds_nobody_up_stays() -> Script {
 
 /// The job is small, so most of its time goes to barriers. The host never recovers.
 pub fn a_host_that_falls_sick_during_the_assembly_is_left_out_once() -> Script {
-    let mut job = Script::large(pick(&[4, 8, 9]));
+    let job = Script::large(pick(&[4, 8, 9]));
     let sick = pick(&[job.status().leader, 3]);
+    assemble_with_lossy_host(job, sick)
+}
+
+/// It hears its own heartbeats in time, and those of all others late.
+pub fn a_lossy_leader_of_four_is_left_out_once() -> Script {
+    let job = Script::large(4);
+    let leader = job.status().leader;
+    assemble_with_lossy_host(job, leader)
+}
+
+fn assemble_with_lossy_host(mut job: Script, sick: usize) -> Script {
     job.save_rest();
     job.close();
     job.trouble(vec![Trouble::Lossy(vec![sick], 20)]);

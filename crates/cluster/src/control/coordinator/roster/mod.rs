@@ -337,6 +337,7 @@ impl Roster {
         if let Some(report) = self.report_of(heartbeat.node).filter(|report| report.position >= self.reached.0) {
             self.reached = (report.position, report.phase);
         }
+        find_first_processes(self);
         Some(before)
     }
 
@@ -389,17 +390,19 @@ impl Roster {
         self.followers.get(&node).is_some_and(|it| is_late(it.reported))
     }
 
-    /// Whether the heartbeats that have lately been delayed point to the network of this node's host. They point to the
-    /// leader's host if they come from over two thirds of the others, and to another if they come from that alone.
-    pub fn delays_heartbeats(&self, node: usize) -> bool {
+    /// The host to whose network the heartbeats point that have lately been delayed. They point to the leader's host if they come
+    /// from over two thirds of the others, and to another if they come from that alone.
+    pub fn delaying_host(&self) -> Option<&str> {
         let is_recent = |time| self.now < time + self.manifest().view.link_timeout;
         let delayed = self.followers.iter().filter(|(_, it)| it.delayed.is_some_and(is_recent));
-        let hosts = BTreeSet::from_iter(delayed.map(|(&it, _)| self.host_of(it)));
-        let all = BTreeSet::from_iter(self.followers.keys().map(|&it| self.host_of(it)));
-        match self.host_of(node) {
-            host if host != self.config.location.host => hosts.iter().eq([&host]),
-            own => !hosts.contains(own) && 3 * hosts.len() > 2 * (all.len().max(3) - 1),
-        }
+        let (hosts, own) = (BTreeSet::from_iter(delayed.map(|(&it, _)| self.host_of(it))), &*self.config.location.host);
+        let first = hosts.first().copied().filter(|_| !hosts.contains(own))?;
+        let all = || BTreeSet::from_iter(self.followers.keys().map(|&it| self.host_of(it))).len();
+        if hosts.len() == 1 { Some(first) } else { (3 * hosts.len() > 2 * (all().max(3) - 1)).then_some(own) }
+    }
+
+    pub fn delays_heartbeats(&self, node: usize) -> bool {
+        self.delaying_host() == Some(self.host_of(node))
     }
 
     /// Whom a member accuses, and of what, if its program has been interrupted.

@@ -140,6 +140,7 @@ impl Leader {
             segment_prefixes: Default::default(),
             jobs_beside: Default::default(),
             has_published: false,
+            last_leader: None,
             has_all_lists: false,
             holdings: Default::default(),
             stop: None,
