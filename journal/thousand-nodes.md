@@ -95,3 +95,24 @@ was as large as the largest answer, a thousand times over. Each node also chose 
 
 So the 96 MiB are met, and **the 3.5 is still missed**, by more as 8 nodes get faster. Starting takes 3.2 s and ending 3.4, which alone is 1.4 times the job on 8 nodes.
 The rest is the cost of each frame, spread over all steps. [On separate hosts](a-thousand-hosts.md), other things grow.
+
+## Starting and ending
+
+One profile of `plant` at 100 Mb had 46 CPU seconds in the 3.7 s before ingest, so only 12 of the 32 cores were busy. TLS handshakes were 12 of those seconds, page faults 4, and making files and folders 5.
+A node syncs ten times before it reads, and five times as its folder is cleared. The launcher cleared 1,000 folders a second with 32 threads, and with under 2 cores. So the disk's flushes probably bound both, though that was not shown.
+
+| Change | Why |
+|---|---|
+| A node [connects to its likely peers](../crates/cluster/src/early_links.rs) as soon as it runs | The handshakes then use the cores that are idle. On 320 real hosts, connecting took 2.2 s after 3.1 s of election and gathering, nearly all of it idle. It has not run there since |
+| Small files are deleted without further threads | The launcher started about ten for each folder. On 200 nodes its threads spent 1.6 s in mapping stacks, and 1.6 s in syncs |
+| A node no longer lists its job's folder in order to check that | That was a million names in all, under the lock that making a folder needs |
+
+@TABLE@
+
+| Not taken | Why not |
+|---|---|
+| One sync of the whole filesystem for all folders | It waits for the writes of every other user |
+| Fewer syncs for each folder | Each orders a step that a power cut must not undo, such as the manifests' going before the batches |
+| A shorter manifest. It has 270 KB at 1,000 nodes, mostly default values | All of them take about 2 CPU seconds to write and read |
+
+**The 3.5 is out of reach of these two alone.** It needs 16.5 s, and the steps between them take 15.3. Those have 326 CPU seconds, where 8 nodes need 103 for the whole job. About a quarter is the kernel's sending, receiving and waking.

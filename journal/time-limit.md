@@ -29,6 +29,19 @@ A job of one task is a local one, and is simply killed, with its state in OUT. F
 Every host watched for the loss of the script's host by `squeue`, which made one call in 3 s. Sites allow about one in two minutes. Now the script writes a tick to the watchers' standard input, which `srun` passes on.
 A file in OUT would have needed a folder that the script must not make, and attributes that NFS does not cache. One slow call stays, for a host whose `slurmd` has died while the script runs on.
 
+## After a fault
+
+An independent tester, a model, found three ways in which one ordinary event spoilt the stop.
+
+| Event | What happened | Now |
+|---|---|---|
+| A host dies in the last minutes, and Slurm has not noticed | After SIGTERM, `srun` waits for that host for KillWait and 2 s, by default 32. The script left 10 s, and ended as TIMEOUT | `srun` gets SIGKILL. The probing of hosts also ends at the time to stop |
+| An attempt fails, and the next has less than a stage of time | Its tasks had finished no stage, and exited with 1 | The script requeues after any later attempt whose time is up. A true error then shows in the next allocation's first |
+| SIGUSR1 comes just after publishing | The tasks moved their state to `OUT/state`, where it stayed | A task that finds its step's new result in OUT succeeds, and clears the state. It looks before the move and after it |
+
+A few seconds of grace for a job that is publishing would only have moved the last moment. A job with a stream keeps its state then, and so does a job of one task, which the signal kills.
+The tester's first two cases were requeued under Slurm 22.05 with its own clock and KillWait, in one run each. The tests in CI have a mock of `srun` for those.
+
 ## Tests
 
 `the_example_takes_a_job_through_three_allocations_on_other_hosts` has a real Slurm, but a `squeue` that lies about the time, since Slurm's least limit is a minute.

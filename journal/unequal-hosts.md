@@ -84,3 +84,19 @@ With those two changes, single runs on a busy machine gave 1.86 for the moving s
 - **A host that is slow throughout** still read its own lane here, which took 27 to 29 s for 7 to 10.
 - **All reads on one host.** Its gzip is now [lent to the others](starting-during-ingest.md#all-reads-on-one-host), as far as its link allows.
 - **Starting.** A small host took 1.6 s longer than the others to estimate the room for its reads, from up to 32 lanes. It now opens two of each kind, and is 1.2 s late. The small first host then cost 1.15 times the ideal, and 1.13 before, in one run each on a busy machine.
+
+## All cases on a quiet machine
+
+These are `plant` at 60 Mb in 16 gzip files, on a machine of 32 cores. The last three teams have 2.72 cores in all, and ran side by side with the first. The ideal of each is the team of equal hosts.
+
+@TABLE@
+
+| Change | What showed it | What it gains by itself |
+|---|---|---|
+| A shard goes to the host that would be the first to have counted it, and not to the one that has the least so far | The small host got a fifth shard for its 4.1, and counted for 2.2 s where the others took 1.5 | Up to those 0.7 s |
+| A host of one thread samples one lane for the check of room, and not two | Inflating was over a quarter of its start | About 0.2 s, by the profile |
+| The batches are divided among their holders by threads, and not evenly | Three large hosts had read and trimmed everything. Five small ones were then dealt most batches, and trimmed them again, in 1.1 to 1.8 s | That time, and part of the levelling in each later pass |
+
+**What is left.** A small first host takes 2.5 s to publish, for 1.0. Of its 0.3 s of CPU time, 0.11 go into writing 177 MB, 0.07 into reading them back, and 0.05 into decrypting and unpacking them.
+That is 6% of the job, and the results must arrive on that host. Where all hosts share OUT, as under Slurm, they write and check their own ranges.
+Among three large hosts and five small ones, eight lanes go to the large as 3, 3 and 2, and the small wait. Slices would take as long by the estimate that decides this.

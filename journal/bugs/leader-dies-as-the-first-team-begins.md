@@ -32,6 +32,11 @@ But a lost process may have been interrupted so that its command can name more r
 **Fix, in part.** The same rule is back, in [`early_losses.rs`](../../crates/cluster/src/control/coordinator/roster/early_losses.rs), with two conditions. A process that a signal ends tells the leader first, and is always waited for.
 One that dies without a word is waited for 30 s after the last host has come, or a third of the pause limit. If it comes later with other reads, it is refused, as it is if it dies just after the job has begun.
 
-**What is still open.** The job waits if the lost host was the leader, if too few are left that ran beside it for a second, as in a job of three, or if it is resumed.
+**If the leader is the one that dies.** Until there is a job, each of its answers has a digest of its own inputs, provided that it is fresh, is not leaving, and has been heard since that follower came.
+The followers bring the last such word to the next leader. If all agree, and that has never heard the lost one itself, the same rule applies. Only a process that has brought the word counts as its node's first.
+The digest must be that of no inputs, or of just those of a node that is here. Sending the inputs themselves could take megabytes for each heartbeat.
 
-**Test.** `peers_begin_without_one_that_has_died_while_they_awaited_the_last`, `peers_that_have_come_since_one_was_lost_wait_for_it` and `a_peer_that_is_interrupted_before_the_job_has_begun_is_waited_for`.
+**What is still open.** The job waits if too few are left that ran beside the lost host for a second, as in a job of three, if it is resumed, or if the leader is lost with another host.
+The first is the safe choice: the lost host may only be cut off, and may have begun a job with an earlier process of the one that came last.
+
+**Test.** `peers_begin_without_one_that_has_died_while_they_awaited_the_last`, `peers_that_have_come_since_one_was_lost_wait_for_it`, their twins for a leader, and `a_peer_that_is_interrupted_before_the_job_has_begun_is_waited_for`.

@@ -37,6 +37,36 @@ That median now leaves out the member that is judged. Nothing changes for a memb
 A host that is the only one left to send, or that relays as in seed 76, has no such link beside it. By reading, it can still be taken for slow.
 Two scenarios with a sick host had 100 fresh seeds each, from 81000000. Only 81000057 failed, both with the change and without it.
 
+### A lossy leader
+
+`a_host_that_falls_sick_during_the_assembly_is_left_out_once` once left out a lossy leader of four only after 27 s, and no seed replayed that. So that case is now a scenario of its own.
+One of its 200 seeds from 83000000 failed, 83000042. Only one of the leader's links was busy, and the debt went to the sound end of that for 7 s. The leader was left out after 17 s, in a second new epoch.
+Whether the 27 s had this cause cannot be known, but there too the leader ran up no debt. Seed 82000100 of the test below left out the sound end of such a link.
+
+The heartbeats showed the sick end all along, since they came late from every other host. The links of an end that delays them now count four times.
+Both rows have 150 seeds, and the connections that are made ahead, with which 83000042 passes in either case.
+
+| | A sound host is named | Left out after: mean | The three worst |
+|---|---|---|---|
+| Before | 5 | 7.6 s | 11.8, 12.4, 17.3 |
+| After | 0 | 7.3 s | 11.1, 11.7, 12.2 |
+
+### Seed 81000057
+
+`a_sick_host_costs_at_most_twice_the_time_and_ten_seconds` allows 67 s for this seed, in which a link of 20 Mbit/s holds up a client. The job needs about 60, and there the script's wait for any event gave up.
+So the test was wrong: it could not wait for its own limit. Seeds 82000128 and 82000132 failed in the same way, with 50 s for the undisturbed job and a limit of 110. It now waits for each half of the same batches, with the same limit.
+
+A change to the system was tried first. A client's batch went to the next partner if that owed fewer acknowledgements.
+
+| The partner is passed over | This seed, in two builds | The worst time to leave a sick host out, in 40 seeds, where 10 s are allowed |
+|---|---|---|
+| Never | Over 60 s, twice | 10.0 s |
+| If it owes more | 33 s, 60 s | 26 s |
+| If it owes two more | Over 60 s | 10.0 s, and one seed failed |
+| If it owes more, and has not stalled lately | 60 s | 9.1 s |
+
+The gain was luck, and the first rule hides a lossy host from the leader, who does not see what a client waits for. None was kept. Such a host still doubles the time of a client that has many batches to send.
+
 ## Open
 
 | Seeds | What happens | Cause |
@@ -50,8 +80,6 @@ Two scenarios with a sick host had 100 fresh seeds each, from 81000000. Only 810
 | 73002096 | A serving job has written its results, and a node fails with "stopped by a client" | Its two nodes are cut apart before they have confirmed the results, and the job pauses. A stop then arrives, as in 13025370. No fix was tried |
 | 76, with regrouped reads | A sound host is left out | It relays all windows of the sample between two others, within a send budget of 4 KiB. By the log, those 100 KB a second are taken for a slow network. It passes since the windows are [packed](../cheap-losses.md), and is among the regular seeds again. The cause stays open |
 | 9138, with HiFi reads beside pairs | About one run in three ends with "only programs block" | The simulator is wrong. A small plain pair of files is read whole, and `deliver_all_but_last` in `reads/src/workers.rs` starts real threads for that. By a backtrace, one of them waits in `BatchWriter::replicate`. `draw_threads` expects such threads only of compressed files. It is unchanged |
-| 81000057 of `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds` | A client's batches are not acknowledged in time | It was not traced |
-| None at present | With reshuffled draws, `a_host_that_falls_sick_during_the_assembly_is_left_out_once` once left out a lossy leader only after 27 s, where 20 are allowed | It was not traced |
 | 73034916 | A sound host is left out | The leader's own link is lossy, and it takes another node for the one that keeps falling silent, as in 61034575. No fix was tried |
 | 73010306 | The job waits for a client, and does not say that batches are lost | One disk is rolled back and another wiped, and the third node had been killed before the closing. So [no disk knows of it](full-disk-and-old-disk-lose-acknowledged-reads.md). It fails at `7bb1acde`, and passes now by timing |
 | 75010142 | A node does not exit after the success | Six faults meet as the job publishes. The restarted leader then waits for a node that has not joined. It was not traced further |

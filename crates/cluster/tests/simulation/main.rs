@@ -316,6 +316,8 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
             scripted("a_sick_host_is_named_and_left_out_until_it_recovers"),
             &[1054, 1111, 1049, 1410, 1003, 1312, 21_000_023, 31_100_604],
         ),
+        (scripted("a_lossy_leader_of_four_is_left_out_once"), &[83_000_042]),
+        (scripted("a_sick_host_costs_at_most_twice_the_time_and_ten_seconds"), &[81_000_057, 82_000_100]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087, 3453, 3517]),
         (scripted("no_node_is_blamed_for_its_partners_beyond_a_partition"), &[9031, 9051]),
         (scripted("a_thin_link_does_not_hold_up_the_reading_of_a_compressed_file"), &[10, 27, 28]),

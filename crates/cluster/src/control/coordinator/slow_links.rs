@@ -91,3 +91,20 @@ impl SlowLinks {
         networks
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::messages::LinkUse;
+
+    #[test]
+    fn a_lone_slow_link_counts_against_the_end_that_delays_heartbeats() {
+        let receiver = Effort { slowest_link: Some((0, LinkUse { busy: 0.9, speed: 100.0 })), ..Effort::default() };
+        let hosts = BTreeMap::from([(0, vec![Effort::default()]), (1, vec![receiver]), (2, vec![Effort::default()])]);
+        let host_of = BTreeMap::from([(0, 0), (1, 1), (2, 2)]);
+        for end in [0, 1] {
+            let networks = SlowLinks::default().networks(&hosts, &host_of, 0.1, |host| host == end);
+            assert_eq!((networks[&end].slowest, networks[&(1 - end)].slowest), (0.9, 0.0));
+        }
+    }
+}
