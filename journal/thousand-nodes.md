@@ -107,7 +107,7 @@ A node syncs ten times before it reads, and five times as its folder is cleared.
 | Small files are deleted without further threads | The launcher started about ten for each folder. On 200 nodes its threads spent 1.6 s in mapping stacks, and 1.6 s in syncs |
 | A node no longer lists its job's folder in order to check that | That was a million names in all, under the lock that making a folder needs |
 
-@TABLE@
+With only the second of those, and under `perf`, 1,000 nodes took 23.3 and 22.3 s, and 8 took 4.8 and 4.7. Starting took 3.7 and 3.8 s, and ending 3.5 and 3.2. The largest node had 86 MiB.
 
 | Not taken | Why not |
 |---|---|

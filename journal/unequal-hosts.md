@@ -89,7 +89,11 @@ With those two changes, single runs on a busy machine gave 1.86 for the moving s
 
 These are `plant` at 60 Mb in 16 gzip files, on a machine of 32 cores. The last three teams have 2.72 cores in all, and ran side by side with the first. The ideal of each is the team of equal hosts.
 
-@TABLE@
+| Over the ideal, in three runs of which the first had a cold machine | With the first two changes below |
+|---|---|
+| A small first host added to seven large ones | 0.93, 1.08, 1.15 |
+| All reads on one of eight hosts | 1.10, 1.17, 1.16 |
+| Three large hosts among eight | 1.20, 1.27, 1.28 |
 
 | Change | What showed it | What it gains by itself |
 |---|---|---|
