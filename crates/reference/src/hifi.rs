@@ -48,12 +48,16 @@ pub(crate) fn are_better_alone(long: &crate::Reads, short: &crate::Reads, option
     }
     let sampled = short.batches.iter().flat_map(Batch::packed_reads);
     let probes = Probes::new(sampled.filter_map(|it| probe(it.len(), |at| it.word(at), short.summary.reads)).collect());
-    let (mut keys, mut marks) = (Vec::new(), probes.unmarked());
+    let mut keys = Vec::new();
     for read in long.batches.iter().flat_map(Batch::packed_reads) {
         keys.extend(sampled_seeds(Bases::pack(read.len(), |at| read.word(at), &mut words), bases, &mut cutter));
-        probes.mark(read.len(), |at| read.word(at), &mut marks);
     }
-    suffice(keys) && Probes::are_found(&marks)
+    let counts = |reads: &crate::Reads| {
+        let (all, mut counts) = (reads.batches.iter().flat_map(Batch::packed_reads), probes.uncounted());
+        all.for_each(|read| probes.count(read.len(), |at| read.word(at), &mut counts));
+        counts
+    };
+    suffice(keys) && counts(long).lacking_per_mille(&counts(short)).is_none()
 }
 
 /// Fills in the sequences and the spectrum of an assembly.

@@ -4,7 +4,7 @@ use thresh_exchange::Result;
 use thresh_reads::Batch;
 use thresh_rules::hifi;
 use thresh_rules::hifi::Cutter;
-use thresh_rules::hifi::choice::{Probes, probe, sampled_seeds, suffice};
+use thresh_rules::hifi::choice::{Counts, Probes, keep_distinct, probe, sampled_seeds, suffice};
 use thresh_rules::library::GivenAs;
 
 use super::Context;
@@ -38,25 +38,27 @@ fn have_short_reads(short: &Context) -> Result<bool> {
         probes
             .extend(batch.packed_reads().filter_map(|it| probe(it.len(), |at| it.word(at), short.reads.summary.reads)));
         // A read may have millions of copies.
-        probes.sort_unstable();
-        probes.dedup();
+        keep_distinct(probes);
         Ok(())
     };
     let probes = Probes::new(short.team.all_gather(short.scan_reads(|_| true, Vec::new, sample)?.concat())?.concat());
-    let own = short.reads_of(GivenAs::LongReads).scan(
-        || probes.unmarked(),
-        |marks, _, batch| {
-            batch.packed_reads().for_each(|read| probes.mark(read.len(), |at| read.word(at), marks));
-            Ok(())
-        },
+    let count = |counts: &mut Counts, _, batch: &Batch| {
+        batch.packed_reads().for_each(|read| probes.count(read.len(), |at| read.word(at), counts));
+        Ok(())
+    };
+    let of_long = short.reads_of(GivenAs::LongReads).scan(|| probes.uncounted(), count)?;
+    let own = [of_long, short.scan_reads(|_| true, || probes.uncounted(), count)?];
+    let [of_long, of_short] = short.team.all_reduce(
+        own.map(|all| all.into_iter().fold(probes.uncounted(), Counts::merge)),
+        |[long, short], [more_long, more_short]| [long.merge(more_long), short.merge(more_short)],
     )?;
-    let either = |one: Vec<bool>, other: Vec<bool>| one.into_iter().zip(other).map(|(a, b)| a | b).collect();
-    Ok(Probes::are_found(&short.team.all_reduce(own.into_iter().fold(probes.unmarked(), either), either)?))
-}
-
-/// Whether the reads of a context are assembled by [`assemble_hifi`]. They must not have been trimmed.
-pub fn are_hifi(Context { options, reads, .. }: &Context) -> bool {
-    let summary = reads.summary;
-    reads.lanes_given_as(GivenAs::LongReads).is_empty()
-        && hifi::applies(options, summary.pairs, summary.bases, summary.long_stretches())
+    let lacking = of_long.lacking_per_mille(&of_short);
+    if let (0, Some(per_mille)) = (short.team.rank(), lacking) {
+        tracing::info!(
+            "the long reads lack {:.1}% of the short reads' genome, so the short reads are assembled; the long ones are deep \
+             enough to be given alone, for longer contigs without that part",
+            per_mille as f64 / 10.0
+        );
+    }
+    Ok(lacking.is_none())
 }

@@ -1,10 +1,11 @@
 //! Decides whether the long reads beside short ones are assembled alone, or only join the short reads' contigs.
 //!
-//! They are assembled alone if a sample of their seeds shows that they are accurate and deep enough, and if they have nearly all of
-//! a sample of the short reads, so that they are of the same genome and of all of it. `journal/hifi-beside-short-reads.md` has the
-//! measurements.
+//! They are assembled alone if a sample of their seeds shows that they are accurate and deep enough, and if they have nearly all
+//! that the short reads have, so that they are of the same variety and of all of it. That is tried on *probes*, which are stretches of
+//! a sample of the short reads. `journal/hifi-beside-short-reads.md` has the measurements.
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use thresh_dna::{Spectrum, mix, reverse_complement_word};
 
 use super::seeds::{GREATEST_COUNT, peak, seeds};
@@ -16,12 +17,18 @@ const LEAST_DEPTH: u32 = 10;
 const LEAST_SHARED_PER_MILLE: u64 = 500;
 /// The sample has the seeds of so many bases, which are about 100,000.
 const SAMPLED_BASES: u64 = 25_000_000;
-/// About so many short reads are looked for.
-const PROBES: u64 = 2000;
-/// This percentage of them must be found. The others have errors or adapters.
-const LEAST_FOUND_PERCENT: usize = 80;
-/// A short read is looked for by so many consecutive words of 32 bases, so only one word in so many of a long read is tried.
+/// About so many short reads give a probe.
+const PROBES: u64 = 4000;
+/// The long reads must have this percentage of them. The others have errors or adapters.
+const LEAST_FOUND_PERCENT: usize = 66;
+/// A probe that so many short reads have is no error, unless the next stretch has so many times as many. Errors of deep repeats recur.
+const SOLID: u64 = 4;
+const ERROR_ONE_IN: u64 = 20;
+/// The long reads must lack fewer than so many of a thousand such probes.
+const MOST_LACKING_PER_MILLE: usize = 10;
+/// A stretch has so many consecutive words of 32 bases, so only one word in so many of a read is tried.
 const STRIDE: usize = 8;
+const STRETCH: usize = 31 + STRIDE;
 
 /// A seed's key, and a hash of the seeds of its read.
 pub type Occurrence = [u64; 2];
@@ -44,48 +51,82 @@ pub fn suffice(mut all: Vec<Occurrence>) -> bool {
     peak(&spectrum) >= LEAST_DEPTH && shared_per_mille(&spectrum) >= LEAST_SHARED_PER_MILLE
 }
 
-/// The words by which a short read is looked for.
-pub type Probe = [u64; STRIDE];
+/// The first and the last word of some bases.
+type Stretch = [u64; 2];
 
-/// Those of a short read of this length, if it is in the sample of so many reads. `word` gives its 32 bases from any position on.
+/// A stretch of a short read, and the one that follows it.
+pub type Probe = [Stretch; 2];
+
+/// That of a short read of this length, if it is in the sample of so many reads. `word` gives its 32 bases from any position on.
 pub fn probe(len: usize, word: impl Fn(usize) -> u64, all_reads: u64) -> Option<Probe> {
-    let first = len.checked_sub(32 + STRIDE)? / 4;
-    mix(word(first)).is_multiple_of(all_reads.div_ceil(PROBES)).then(|| std::array::from_fn(|at| word(first + at)))
+    let last = len.checked_sub(STRETCH)?;
+    let stretch = |at: usize| [at, at + STRIDE - 1].map(&word);
+    let is_sampled = mix(word(last / 4)).is_multiple_of(all_reads.div_ceil(PROBES));
+    is_sampled.then(|| [last / 4, last.min(last / 4 + STRETCH)].map(stretch))
+}
+
+/// Leaves one probe of each first stretch. So a deep molecule or an adapter has no more of them than it has bases.
+pub fn keep_distinct(probes: &mut Vec<Probe>) {
+    probes.sort_unstable();
+    probes.dedup_by_key(|probe| probe[0]);
+}
+
+/// How many reads have each stretch of each probe.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Counts(Vec<u64>);
+
+impl Counts {
+    /// Adds those of other reads.
+    pub fn merge(self, other: Self) -> Self {
+        Self(self.0.into_iter().zip(other.0).map(|(one, other)| one + other).collect())
+    }
+
+    /// What the long reads with these counts lack, in thousandths of the short reads' genome, if that is too much.
+    pub fn lacking_per_mille(&self, short: &Self) -> Option<usize> {
+        let lacking = |is_tried: fn(&[u64]) -> bool| {
+            let long = self.0.chunks(2).zip(short.0.chunks(2)).filter(|it| is_tried(it.1)).map(|it| it.0[0]);
+            1000 * long.clone().filter(|&count| count == 0).count() / long.count().max(1)
+        };
+        let of_solid = lacking(|counts| counts[0] >= SOLID.max(counts[1] / ERROR_ONE_IN));
+        let of_all = Some(lacking(|_| true)).filter(|&it| it > 1000 - 10 * LEAST_FOUND_PERCENT);
+        Some(of_solid).filter(|&it| it >= MOST_LACKING_PER_MILLE).or(of_all)
+    }
 }
 
 /// The sample of the short reads.
 pub struct Probes {
-    /// The positions of those that have each word, on either strand.
-    by_word: HashMap<u64, Vec<usize>>,
-    count: usize,
+    /// For each word of either strand of a stretch: its position in that, the strand, and the position of the stretch among all.
+    by_word: HashMap<u64, Vec<(usize, Stretch, usize)>>,
+    stretches: usize,
 }
 
 impl Probes {
     /// Takes them in any order.
     pub fn new(mut probes: Vec<Probe>) -> Self {
-        probes.sort_unstable();
-        probes.dedup();
+        keep_distinct(&mut probes);
         let mut by_word = HashMap::<_, Vec<_>>::default();
-        for (number, words) in probes.iter().enumerate() {
-            let strands = words.iter().flat_map(|&word| [word, reverse_complement_word(word)]);
-            strands.for_each(|word| by_word.entry(word).or_default().push(number));
+        for (number, &[first, last]) in probes.as_flattened().iter().enumerate() {
+            for strand in [[first, last], [last, first].map(reverse_complement_word)] {
+                let bases = u128::from(strand[0]) | u128::from(strand[1]) << (2 * (STRIDE - 1));
+                (0..STRIDE)
+                    .for_each(|at| by_word.entry((bases >> (2 * at)) as u64).or_default().push((at, strand, number)));
+            }
         }
-        Self { by_word, count: probes.len() }
+        Self { by_word, stretches: 2 * probes.len() }
     }
 
-    /// A mark for each, of which none is set.
-    pub fn unmarked(&self) -> Vec<bool> {
-        vec![false; self.count]
+    /// The counts of no reads.
+    pub fn uncounted(&self) -> Counts {
+        Counts(vec![0; self.stretches])
     }
 
-    /// Marks those that a long read has.
-    pub fn mark(&self, len: usize, word: impl Fn(usize) -> u64, marks: &mut [bool]) {
-        let found = (0..len.saturating_sub(31)).step_by(STRIDE).filter_map(|at| self.by_word.get(&word(at)));
-        found.flatten().for_each(|&number| marks[number] = true);
-    }
-
-    /// Whether enough are marked.
-    pub fn are_found(marks: &[bool]) -> bool {
-        100 * marks.iter().filter(|&&it| it).count() >= LEAST_FOUND_PERCENT * marks.len()
+    /// Counts the stretches that a read has.
+    pub fn count(&self, len: usize, word: impl Fn(usize) -> u64, counts: &mut Counts) {
+        for at in (0..len.saturating_sub(31)).step_by(STRIDE) {
+            for &(before, strand, number) in self.by_word.get(&word(at)).into_iter().flatten() {
+                let first = at.checked_sub(before).filter(|first| first + STRETCH <= len);
+                counts.0[number] += u64::from(first.is_some_and(|it| [it, it + STRIDE - 1].map(&word) == strand));
+            }
+        }
     }
 }
