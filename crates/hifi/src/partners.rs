@@ -118,9 +118,10 @@ fn choose(
             Counted { seed, count: rest & 0xffff }
         }));
         match round.weight(&read, &counted, depth) {
-            Some(weight) => {
-                visit(group_of(stored, &counted, depth), Keyed(Of((read.id, weight)), depth.choose(&counted, round)))?
-            }
+            Some(weight) => visit(
+                group_of(stored, &counted, depth),
+                Keyed(Of((read.id, weight)), depth.choose(&read.tokens, &counted, round)),
+            )?,
             None => thinned += 1,
         }
     }

@@ -160,7 +160,7 @@ impl<'a> Index<'a> {
             let mut counted = Vec::from_iter(all.filter(|it| it.count > 1));
             counted.sort_unstable_by_key(|it| it.seed.at);
             let read = Read { weight: self.round.weight(read, &counted, depth)?, ..read.clone() };
-            let chosen = depth.choose(&counted, self.round);
+            let chosen = depth.choose(&read.tokens, &counted, self.round);
             let matches =
                 hifi::matches(&read.tokens, (&chosen, self.round), &depth.hits(id, &chosen, listed), tokens_of);
             Some((id, work(&read, &matches, depth)))

@@ -16,6 +16,8 @@ const DEEP_PERCENT: u128 = 180;
 /// A circle that is linked to the genome could be a tandem array, unless it has a unitig of its own that is so deep and so long.
 const LINKED_PERCENT: u128 = 500;
 const LINKED_SPAN: u128 = 20_000;
+/// A shorter circle may be the unit of an array all the same, so no contig passes through what it shares with the genome.
+const LONGEST_UNIT: u128 = 35_000;
 /// A unitig of fewer reads has no depth to speak of.
 const FEWEST_READS: usize = 4;
 /// An organelle has at most so many unitigs, and so many compressed bases.
@@ -130,17 +132,20 @@ impl Graph {
         let mut deep = Vec::from_iter((0..unitigs.len() as u32).filter(|&it| linked.depth(it) >= Some(DEEP_PERCENT)));
         deep.sort_by_key(|&it| Reverse(linked.sizes[it as usize][1]));
         let (mut circles, mut is_taken) = (Vec::new(), vec![false; unitigs.len()]);
+        let mut is_unit = is_taken.clone();
         for first in deep {
             let Some(circle) = (!is_taken[first as usize]).then(|| linked.molecule(first, has_bubbles)).flatten()
             else {
                 continue;
             };
-            circle.iter().for_each(|strand| is_taken[strand.read() as usize] = true);
+            let numbers = || circle.iter().map(|strand| strand.read() as usize);
+            let is_short = numbers().map(|number| linked.sizes[number][1]).sum::<u128>() < LONGEST_UNIT;
+            numbers().for_each(|number| (is_taken[number], is_unit[number]) = (true, is_short));
             circles.push(self.draft(&Vec::from_iter(circle.into_iter().flat_map(|it| linked.path(it))), true));
         }
         let leads_out = |strand| linked.onward(strand).any(|it| !is_taken[it.read() as usize]);
         let is_shared = |number| [false, true].into_iter().all(|reverse| leads_out(Strand::new(number, reverse)));
-        let own = Vec::from_iter((0..unitigs.len()).filter(|&it| is_taken[it] && !is_shared(it as u32)));
+        let own = Vec::from_iter((0..unitigs.len()).filter(|&it| is_unit[it] || is_taken[it] && !is_shared(it as u32)));
         own.into_iter().flat_map(|number| &unitigs[number]).for_each(|&vertex| self.take(vertex));
         circles
     }

@@ -17,8 +17,10 @@ const REACH: u32 = 2;
 /// Two ways to the same read are the same if their lengths differ by less than this.
 const FUZZ: i64 = 1000;
 
-/// A seed with more copies than this does not say where in a tandem array a read lies.
-const BLIND_COPIES: u32 = 3;
+/// A seed with more copies than this does not say in which of them a read lies.
+pub(super) const BLIND_COPIES: u32 = 3;
+/// Within a tandem array, an overlap needs this percentage of the shorter read. One error that both have would pass for a lesser one.
+const SHORT_PERCENT: usize = 40;
 
 /// That the end of one read overlaps the start of another. Their *joint* is a cut that both have, in the middle of the overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,6 +92,19 @@ impl<'a> Match<'a> {
             || (0..2).any(clashes)
     }
 
+    /// Whether the overlap could as well be one with another copy of a repeat.
+    fn is_blind(&self, own: &[Token], Depth(depth): Depth) -> bool {
+        let shared = &own[self.own[0] as usize..=self.own[1] as usize];
+        let is_short = 100 * shared.len() < SHORT_PERCENT * own.len().min(self.tokens.len());
+        let recurs_in = |read: &[Token]| {
+            let recurs = |token: &&Token| read.iter().filter(|it| it.id() == token.id()).count() > 1;
+            2 * shared.iter().filter(recurs).count() > shared.len()
+        };
+        self.least_count > BLIND_COPIES * depth
+            || repeats_exactly(shared)
+            || is_short && (recurs_in(own) || recurs_in(self.tokens))
+    }
+
     /// The tokens before the joint, in the read and in the partner.
     fn joint(&self) -> [usize; 2] {
         let middle = (self.own[0] + self.own[1]).div_ceil(2);
@@ -125,6 +140,12 @@ pub(super) fn is_periodic(tokens: &[Token]) -> bool {
     5 * ids.len() < 4 * tokens.len()
 }
 
+/// Whether some tokens are the same when they are shifted by any part of their length, up to four fifths.
+fn repeats_exactly(tokens: &[Token]) -> bool {
+    let is_alike = |(one, other): (&Token, &Token)| one.id() == other.id();
+    (1..=4 * tokens.len() / 5).any(|shift| tokens.iter().zip(&tokens[shift..]).all(is_alike))
+}
+
 impl Read {
     /// Finds the overlaps among its matches.
     pub fn overlaps(&self, matches: &[Match], depth: Depth) -> Overlaps {
@@ -151,12 +172,8 @@ impl Read {
         found
             .containers
             .extend(containers.iter().take(MOST_CONTAINERS).map(|&(_, vertex, offset)| Container { vertex, offset }));
-        // In a tandem array, an overlap without a rare seed would fit as well some units further on.
-        let is_blind = |it: &Match| it.least_count > BLIND_COPIES * depth.0;
-        if dovetails.iter().any(|it| is_blind(it.0)) && is_periodic(own) {
-            dovetails.retain(|it| !is_blind(it.0));
-        }
-        for (it, is_first) in dovetails.into_iter().filter(|_| containers.is_empty()) {
+        dovetails.retain(|it| containers.is_empty() && !it.0.is_blind(own, depth));
+        for (it, is_first) in dovetails {
             let [at, there] = it.joint();
             found.arcs.push(match is_first {
                 true => (vertex, arc([own, it.tokens], [at, there], it.partner)),

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Spectrum, mix};
 
+use super::overlaps::{BLIND_COPIES, is_periodic};
 use super::{ReadId, Round, Thinning, Token, Vertex};
 
 /// A read uses one seed in so many tokens.
@@ -10,6 +11,9 @@ const STRIDE: u32 = 16;
 /// A seed that a read has more often is of an array, and says nothing about where the read lies. Leaving it out bounds the count
 /// of any seed by the number of reads.
 const MOST_REPEATS: usize = 4;
+/// So many seeds on each side of one, or so many tokens, show whether it lies in a repeat.
+const NEAR_SEEDS: usize = 12;
+const NEAR_TOKENS: usize = 28;
 /// Counts stop here.
 pub const GREATEST_COUNT: u32 = u16::MAX as u32;
 /// No more reads than this are needed, so a read has as many partners in a deeper sample.
@@ -142,14 +146,26 @@ impl Depth {
         if self.is_solid(count) { 3 * (2 * count / (3 * self.0 + 4) + 1).ilog2() } else { 2 }
     }
 
+    /// Whether one of a read's seeds is thin amid a repeat. There, errors recur by chance, and would pass for a variant of one copy.
+    fn is_chance(self, tokens: &[Token], counted: &[Counted], at: usize, round: Round) -> bool {
+        let Counted { seed, count } = counted[at];
+        let is_in_repeat = || {
+            let near = &counted[at.saturating_sub(NEAR_SEEDS)..counted.len().min(at + NEAR_SEEDS + 1)];
+            2 * near.iter().filter(|it| it.count > BLIND_COPIES * self.0).count() > near.len()
+        };
+        let middle = seed.at as usize / 2 + round.seed_len / 2;
+        let is_in_array =
+            || is_periodic(&tokens[middle.saturating_sub(NEAR_TOKENS)..tokens.len().min(middle + NEAR_TOKENS)]);
+        2 * count < self.0 && (is_in_repeat() || is_in_array())
+    }
+
     /// The seeds by which a read finds its partners, the rarest first. `counted` are in the order of the read.
     ///
     /// They are the best of each stride, and the good ones nearest to its ends. Repeats serve only a read that has too few others.
-    pub fn choose(self, counted: &[Counted], round: Round) -> Vec<Counted> {
-        let (usable, class) =
-            (Vec::from_iter(counted.iter().copied().filter(|it| !self.is_hot(it.count))), |it: &Counted| {
-                self.class(it.count)
-            });
+    pub fn choose(self, tokens: &[Token], counted: &[Counted], round: Round) -> Vec<Counted> {
+        let usable = (0..counted.len())
+            .filter(|&at| !self.is_hot(counted[at].count) && !self.is_chance(tokens, counted, at, round));
+        let (usable, class) = (Vec::from_iter(usable.map(|at| counted[at])), |it: &Counted| self.class(it.count));
         let strides = usable.chunk_by(|a, b| a.seed.at / 2 / STRIDE == b.seed.at / 2 / STRIDE);
         let mut best =
             Vec::from_iter(strides.flat_map(|all| all.iter().copied().min_by_key(|it| (class(it), it.seed))));
