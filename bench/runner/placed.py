@@ -70,8 +70,9 @@ def oriented(blocks: list[Block], is_forward: bool) -> int:
 def report(paf: list[Path], agp: list[Path]) -> None:
     """A part of a file may be given more than once."""
     contigs: Contigs = defaultdict(dict)
-    sizes = {}
-    for name, _, first, last, strand, chromosome, size, start, end, *_ in rows(paf):
+    sizes, compared = {}, {}
+    for name, _, first, last, strand, chromosome, size, start, end, _, _, _, *tags in rows(paf):
+        compared[name, first] = [int(tag.split(":")[-1]) for tag in tags]
         contigs[name][int(first), int(last)] = Block(chromosome, int(start), int(end), strand == "+")
         sizes[chromosome] = int(size)
     genome, blocks = sum(sizes.values()), [block for own in contigs.values() for block in own.values()]
@@ -82,6 +83,8 @@ def report(paf: list[Path], agp: list[Path]) -> None:
     print(f"{len(contigs)} contigs lie on {len(sizes)} chromosomes of {genome} bases and cover", end=" ")
     print(f"{covered(blocks) / genome:.2%}, with an NGA50 of {nga50} and an auNGA of {aunga}.", end=" ")
     print(f"They have {len(blocks) - len(contigs)} misjoins, and {across} lie on several chromosomes.")
+    sampled, cuts = map(sum, zip(*compared.values()))
+    print(f"A sample of {sampled} of their bases has {1e6 * cuts / max(sampled, 1):.1f} cuts for each Mb.")
     if not agp:
         return
     wrong: list[Block] = []

@@ -11,6 +11,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use thresh_dna::mix;
 
+use crate::score::GenomeIndex;
 use crate::verify::for_each_contig;
 use crate::{Alleles, Genome};
 
@@ -24,6 +25,10 @@ const WINDOW: u64 = 200;
 const GREATEST_INDEL: i64 = 1000;
 /// A cut must explain more landmarks than this. A contig needs as many to be placed.
 const CUT_COST: i64 = 4;
+
+/// The bases of a block are compared with the genome in stretches of so many landmarks, of which one in so many is taken.
+const COMPARED_LANDMARKS: usize = 20;
+const COMPARED_ONE_IN: usize = 8;
 
 /// A line along which a contig matches the genome.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +66,7 @@ struct Landmark {
 }
 
 /// Writes a line of PAF for each block of each contig. Its tenth column counts the letters of its landmarks.
+/// The tag `cb` counts the bases of it that were compared with the genome, and `cu` their cuts, as [`crate::Score`] makes them.
 pub fn place_contigs(genome: &Genome, files: &[PathBuf], out: &mut impl Write) -> Result<()> {
     let landmarks = landmarks(genome);
     for_each_contig(files, |header, letters| {
@@ -84,13 +90,30 @@ pub fn place_contigs(genome: &Genome, files: &[PathBuf], out: &mut impl Write) -
             let (start, end, strand) =
                 (ends[0].min(ends[1]), ends[0].max(ends[1]), ["+", "-"][usize::from(head.is_reversed)]);
             let (matches, span) = (block.len() * K, to - from);
+            let [compared, cuts] = compare(genome, letters, block)?;
             writeln!(
                 out,
-                "{name}\t{len}\t{from}\t{to}\t{strand}\t{target}\t{size}\t{start}\t{end}\t{matches}\t{span}\t255"
+                "{name}\t{len}\t{from}\t{to}\t{strand}\t{target}\t{size}\t{start}\t{end}\t{matches}\t{span}\t255\tcb:i:{compared}\tcu:i:{cuts}"
             )?;
         }
         Ok(())
     })
+}
+
+/// Gives the bases in a sample of a block, and their cuts. Stretches with gaps are passed over.
+fn compare(genome: &Genome, contig: &[u8], block: &[(usize, Diagonal)]) -> Result<[usize; 2]> {
+    let of_stretch = |landmarks: &[(usize, Diagonal)]| {
+        let ((from, head), (to, tail)) = (landmarks[0], landmarks[landmarks.len() - 1]);
+        let (letters, ends) = (contig[from..to].to_ascii_uppercase(), [head.position_of(from), tail.position_of(to)]);
+        if letters.is_empty() || letters.contains(&b'N') {
+            return Ok([0; 2]);
+        }
+        let start = (ends[0].min(ends[1]) as u64).saturating_sub(WINDOW);
+        let end = (ends[0].max(ends[1]) as u64 + WINDOW).min(genome.karyotype.len(head.chromosome));
+        Ok([letters.len(), GenomeIndex::new(&[genome.letters(head.chromosome, start..end)])?.cuts(&letters)])
+    };
+    let stretches = block.par_chunks(COMPARED_LANDMARKS).skip(COMPARED_ONE_IN / 2).step_by(COMPARED_ONE_IN);
+    stretches.map(of_stretch).try_reduce(|| [0; 2], |one, other| Ok([one[0] + other[0], one[1] + other[1]]))
 }
 
 /// The start and the key of each k-mer that could be a landmark, and whether it is on the strand of that key.

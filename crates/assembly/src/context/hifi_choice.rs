@@ -55,10 +55,17 @@ fn have_short_reads(short: &Context) -> Result<bool> {
     let lacking = of_long.lacking_per_mille(&of_short);
     if let (0, Some(per_mille)) = (short.team.rank(), lacking) {
         tracing::info!(
-            "the long reads lack {:.1}% of the short reads' genome, so the short reads are assembled; the long ones are deep \
-             enough to be given alone, for longer contigs without that part",
+            "the long reads lack {:.1}% of the short reads' genome or have it thinly, so the short reads are assembled; for longer \
+             contigs without that part, give the long reads alone",
             per_mille as f64 / 10.0
         );
     }
     Ok(lacking.is_none())
+}
+
+/// Whether the reads of a context are assembled by [`assemble_hifi`]. They must not have been trimmed.
+pub fn are_hifi(Context { options, reads, .. }: &Context) -> bool {
+    let summary = reads.summary;
+    reads.lanes_given_as(GivenAs::LongReads).is_empty()
+        && hifi::applies(options, summary.pairs, summary.bases, summary.long_stretches())
 }

@@ -10,8 +10,8 @@
 use std::collections::BTreeSet;
 
 use super::layout::{Draft, positions};
-use super::overlaps::is_periodic;
 use super::seeds::seed_of;
+use super::tokens::is_periodic;
 use super::{Token, Vertex, flipped, span};
 
 /// The compressed bases in a section.

@@ -19,13 +19,16 @@ const LEAST_SHARED_PER_MILLE: u64 = 500;
 const SAMPLED_BASES: u64 = 25_000_000;
 /// About so many short reads give a probe.
 const PROBES: u64 = 4000;
-/// The long reads must have this percentage of them. The others have errors or adapters.
-const LEAST_FOUND_PERCENT: usize = 66;
+/// The long reads may lack so many of a thousand, for their errors and adapters.
+const MOST_UNFOUND_PER_MILLE: usize = 333;
 /// A probe that so many short reads have is no error, unless the next stretch has so many times as many. Errors of deep repeats recur.
 const SOLID: u64 = 4;
 const ERROR_ONE_IN: u64 = 20;
-/// The long reads must lack fewer than so many of a thousand such probes.
-const MOST_LACKING_PER_MILLE: usize = 10;
+/// The long reads may lack so many of a thousand such probes.
+const MOST_LACKING_PER_MILLE: usize = 9;
+/// And so many may be in fewer long reads than this. The peak of the seeds could be that of a deep symbiont.
+const MOST_THIN_PER_MILLE: usize = 150;
+const THIN: u64 = 5;
 /// A stretch has so many consecutive words of 32 bases, so only one word in so many of a read is tried.
 const STRIDE: usize = 8;
 const STRETCH: usize = 31 + STRIDE;
@@ -81,15 +84,19 @@ impl Counts {
         Self(self.0.into_iter().zip(other.0).map(|(one, other)| one + other).collect())
     }
 
-    /// What the long reads with these counts lack, in thousandths of the short reads' genome, if that is too much.
+    /// What the long reads with these counts lack or have too thinly, in thousandths of the short reads' genome, if that is too much.
     pub fn lacking_per_mille(&self, short: &Self) -> Option<usize> {
-        let lacking = |is_tried: fn(&[u64]) -> bool| {
-            let long = self.0.chunks(2).zip(short.0.chunks(2)).filter(|it| is_tried(it.1)).map(|it| it.0[0]);
-            1000 * long.clone().filter(|&count| count == 0).count() / long.count().max(1)
+        let is_solid = |counts: &[u64]| counts[0] >= SOLID.max(counts[1] / ERROR_ONE_IN);
+        let lacking = |of_all: bool, least: u64, most_per_mille: usize| {
+            let long = self.0.chunks(2).zip(short.0.chunks(2)).filter(|it| of_all || is_solid(it.1)).map(|it| it.0[0]);
+            let per_mille = 1000 * long.clone().filter(|&count| count < least).count() / long.count().max(1);
+            (per_mille > most_per_mille).then_some(per_mille)
         };
-        let of_solid = lacking(|counts| counts[0] >= SOLID.max(counts[1] / ERROR_ONE_IN));
-        let of_all = Some(lacking(|_| true)).filter(|&it| it > 1000 - 10 * LEAST_FOUND_PERCENT);
-        Some(of_solid).filter(|&it| it >= MOST_LACKING_PER_MILLE).or(of_all)
+        lacking(false, THIN, MOST_THIN_PER_MILLE).or(lacking(false, 1, MOST_LACKING_PER_MILLE)).or(lacking(
+            true,
+            1,
+            MOST_UNFOUND_PER_MILLE,
+        ))
     }
 }
 

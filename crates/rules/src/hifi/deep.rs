@@ -6,8 +6,9 @@
 
 use thresh_dna::mix;
 
-use super::overlaps::{is_periodic, support};
+use super::overlaps::support;
 use super::seeds::{AMPLE_DEPTH, Counted};
+use super::tokens::is_periodic;
 use super::{Depth, Match, ReadId, Round, Thinning};
 
 /// The weight of a read once its molecule is thinned from one depth to another, or to under twice that. Most get 0.

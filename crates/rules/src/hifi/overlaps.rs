@@ -17,8 +17,6 @@ const REACH: u32 = 2;
 /// Two ways to the same read are the same if their lengths differ by less than this.
 const FUZZ: i64 = 1000;
 
-/// A seed with more copies than this does not say in which of them a read lies.
-pub(super) const BLIND_COPIES: u32 = 3;
 /// Within a tandem array, an overlap needs this percentage of the shorter read. One error that both have would pass for a lesser one.
 const SHORT_PERCENT: usize = 40;
 
@@ -93,14 +91,14 @@ impl<'a> Match<'a> {
     }
 
     /// Whether the overlap could as well be one with another copy of a repeat.
-    fn is_blind(&self, own: &[Token], Depth(depth): Depth) -> bool {
+    fn is_blind(&self, own: &[Token], depth: Depth) -> bool {
         let shared = &own[self.own[0] as usize..=self.own[1] as usize];
         let is_short = 100 * shared.len() < SHORT_PERCENT * own.len().min(self.tokens.len());
         let recurs_in = |read: &[Token]| {
             let recurs = |token: &&Token| read.iter().filter(|it| it.id() == token.id()).count() > 1;
             2 * shared.iter().filter(recurs).count() > shared.len()
         };
-        self.least_count > BLIND_COPIES * depth
+        depth.is_repeat(self.least_count)
             || repeats_exactly(shared)
             || is_short && (recurs_in(own) || recurs_in(self.tokens))
     }
@@ -130,14 +128,6 @@ pub(super) fn support(len: usize, matches: &[&Match]) -> u32 {
     let across = steps.into_iter().scan(0, |sum, step| Some(*sum + step).inspect(|&next| *sum = next));
     let outermost = 3 * REACH as usize;
     across.take(len.saturating_sub(outermost)).skip(outermost).min().unwrap_or(0) as u32
-}
-
-/// Whether a read lies in a tandem array.
-pub(super) fn is_periodic(tokens: &[Token]) -> bool {
-    let mut ids = Vec::from_iter(tokens.iter().map(|it| it.id()));
-    ids.sort_unstable();
-    ids.dedup();
-    5 * ids.len() < 4 * tokens.len()
 }
 
 /// Whether some tokens are the same when they are shifted by any part of their length, up to four fifths.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Spectrum, mix};
 
-use super::overlaps::{BLIND_COPIES, is_periodic};
+use super::tokens::is_periodic;
 use super::{ReadId, Round, Thinning, Token, Vertex};
 
 /// A read uses one seed in so many tokens.
@@ -131,6 +131,11 @@ impl Depth {
         count >= (self.0 / 4).max(3)
     }
 
+    /// Whether a seed has too many copies to say in which of them a read lies. Two may be the haplotypes of one.
+    pub(super) fn is_repeat(self, count: u32) -> bool {
+        count > 3 * self.0
+    }
+
     /// Whether a seed has too many places for all to be partners.
     pub fn is_hot(self, count: u32) -> bool {
         count > 12 * self.0 + 60
@@ -151,7 +156,7 @@ impl Depth {
         let Counted { seed, count } = counted[at];
         let is_in_repeat = || {
             let near = &counted[at.saturating_sub(NEAR_SEEDS)..counted.len().min(at + NEAR_SEEDS + 1)];
-            2 * near.iter().filter(|it| it.count > BLIND_COPIES * self.0).count() > near.len()
+            2 * near.iter().filter(|it| self.is_repeat(it.count)).count() > near.len()
         };
         let middle = seed.at as usize / 2 + round.seed_len / 2;
         let is_in_array =

@@ -82,6 +82,14 @@ pub fn span(tokens: &[Token]) -> u32 {
     tokens.iter().map(|token| token.span()).sum()
 }
 
+/// Whether some tokens lie in a tandem array.
+pub(super) fn is_periodic(tokens: &[Token]) -> bool {
+    let mut ids = Vec::from_iter(tokens.iter().map(|it| it.id()));
+    ids.sort_unstable();
+    ids.dedup();
+    5 * ids.len() < 4 * tokens.len()
+}
+
 /// A read that has been cut.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Cut {

@@ -111,3 +111,21 @@ fn contigs_are_placed_in_blocks_among_young_repeats() {
         assert!((0..2).all(|end| fields[7 + end].parse::<usize>().unwrap().abs_diff(ends[end]) < 5000), "{line}");
     }
 }
+
+#[test]
+fn wrong_bases_are_counted_in_a_sample_of_the_placed_contigs() {
+    let mut recipe = Recipe::new(Profile::Cereal, 3_000_000, 6);
+    recipe.plant.as_mut().unwrap().heterozygosity = 0.005;
+    let (simulation, dir) = (Simulation::new(&recipe).unwrap(), TempDir::new().unwrap());
+    let sound = simulation.genome().alleles(1, 0..1_000_000, thresh_simulate::Alleles::Haplotype(1));
+    let wrong = sound.chunks(5000).map(|it| &it[1..]).collect::<Vec<_>>().concat();
+    let [sound, wrong] = [sound, wrong].map(|letters| {
+        let (path, mut paf) = (dir.path().join("contigs.fa"), Vec::new());
+        fs::write(&path, format!(">a\n{}\n", other_strand(str::from_utf8(&letters).unwrap()))).unwrap();
+        thresh_simulate::place_contigs(simulation.genome(), &[path], &mut paf).unwrap();
+        let tags = |name| str::from_utf8(&paf).unwrap().split_whitespace().filter_map(move |it| it.strip_prefix(name));
+        ["cb:i:", "cu:i:"].map(|name| tags(name).map(|it| it.parse::<usize>().unwrap()).sum::<usize>())
+    });
+    assert!(sound[0] > 50_000 && sound[1] == 0, "{sound:?}");
+    assert!((wrong[0] / 6000..wrong[0] / 2000).contains(&wrong[1]), "{wrong:?}");
+}

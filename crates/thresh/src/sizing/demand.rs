@@ -42,8 +42,9 @@ const TRAFFIC_FOR_UNITIGS: Rates = Rates(1.06, 3.0);
 const CPU: Rates = Rates(19.0, 270.0);
 const CPU_FOR_UNITIGS: Rates = Rates(17.0, 60.0);
 /// The same for HiFi reads alone, which `journal/hifi.md` has measured. Their traffic is that of a genome of young repeats.
-const NEEDS_OF_HIFI: Needs =
-    Needs { memory: 0.4, disk: 0.15, traffic: 2.3, cpu_nanoseconds: 32.0, passes: 2.0, results: 0.0 };
+const fn needs_of_hifi(results: f64) -> Needs {
+    Needs { memory: 0.4, disk: 0.15, traffic: 2.3, cpu_nanoseconds: 32.0, passes: 2.0, results }
+}
 /// What one node needs for their graph, for each base of a haplotype.
 const GRAPH_OF_HIFI: f64 = 0.085;
 /// What a table needs for each base of the reads, and for each byte that is sorted.
@@ -182,7 +183,7 @@ impl Genome {
             passes: if options.unitigs { 1.0 } else { PASSES + of_piles },
             results: self.per_base(RESULTS),
         };
-        if self.has_hifi_alone { Needs { results: of_short_reads.results, ..NEEDS_OF_HIFI } } else { of_short_reads }
+        if self.has_hifi_alone { needs_of_hifi(of_short_reads.results) } else { of_short_reads }
     }
 
     /// What a table of its k-mers needs. Most of that goes with their number, since they are sorted.

@@ -117,7 +117,7 @@ fn deep_reads_of_the_same_genome_take_the_place_of_short_ones() {
     let sample = |options: &str| {
         let sandbox = Sandbox::new();
         sandbox.run(&format!(
-            "simulate -t 2 -o . --profile plant --heterozygosity 0 --genome-size 300k --coverage 20 --long-reads hifi {options}"
+            "simulate -t 2 -o . --profile plant --heterozygosity 0 --organelles 0 --genome-size 300k --coverage 20 --long-reads hifi {options}"
         ));
         sandbox
     };

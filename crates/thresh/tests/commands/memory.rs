@@ -64,6 +64,16 @@ fn hifi_reads_alone_keep_within_the_least_memory() {
 }
 
 #[test]
+fn deep_hifi_reads_beside_pairs_keep_within_the_least_memory() {
+    let sandbox = Sandbox::new();
+    sandbox.run("simulate -t 2 -o . --profile cereal --ploidy 1 --genome-size 3M --coverage 15 --long-reads hifi --long-coverage 25");
+    let job = "L1_R1.fq L1_R2.fq --long-reads long.fq";
+    let complaint = sandbox.fail(&format!("assemble -o refused {TEAM} --memory 8M {job}"));
+    assert_fits(&sandbox, job, needed(&complaint));
+    assert!(sandbox.json("out/run.json")["hifi"]["unused_short_bases"].as_u64() > Some(40_000_000));
+}
+
+#[test]
 fn long_reads_that_are_a_thousand_deep_in_a_pipe_keep_within_the_least_memory() {
     let sandbox = Sandbox::new();
     sandbox

@@ -118,6 +118,41 @@ fn an_array_of_equal_units_leaves_no_contig_within_another() {
 }
 
 #[test]
+fn no_contig_passes_through_an_array_of_equal_units() {
+    let mut sample = Sample::new(9);
+    let arrays = [(2500, 8), (5000, 4), (5000, 60), (12_000, 10), (25_000, 8)]
+        .map(|(len, units)| sample.random(len).repeat(units));
+    let chromosomes = arrays.map(|array| [sample.random(90_000), array, sample.random(90_000)].concat());
+    sample.assemble_hifi(&chromosomes.each_ref().map(|it| (&it[..], 25)), &[], "");
+    let contigs = both_strands(&sample.sequences("out/contigs.fa"));
+    for chromosome in &chromosomes {
+        let holder = |at: usize| contigs.iter().position(|it| it.contains(&chromosome[at..at + 100])).unwrap();
+        assert_ne!(holder(80_000), holder(chromosome.len() - 80_000), "{}", chromosome.len());
+    }
+}
+
+#[test]
+fn deep_reads_take_the_place_of_short_ones_only_if_they_have_all_that_those_have() {
+    let mut sample = Sample::new(10);
+    let [host, symbiont, plasmid] = [150_000, 40_000, 4000].map(|len| sample.random(len));
+    let variety = sample.mutated(&host, 1000);
+    sample.read(&host, 25);
+    let are_alone = |sample: &mut Sample, molecules: &[(&str, usize)]| {
+        let reads = Vec::from_iter(molecules.iter().flat_map(|it| sample.long_reads(it.0, READ, it.1)));
+        sample.write_long_reads(&reads);
+        let run = sample.assemble("--long-reads long.fa");
+        sample.assert_same_as_reference("--long-reads long.fa");
+        !run["hifi"].is_null()
+    };
+    assert!(are_alone(&mut sample, &[(&host, 20)]));
+    assert!(!are_alone(&mut sample, &[(&variety, 20)]));
+    assert!(!are_alone(&mut sample, &[(&host, 6), (&symbiont, 60)]));
+    sample.read_circle(&plasmid, 100);
+    assert!(!are_alone(&mut sample, &[(&host, 20)]));
+    assert!(share_found(&[plasmid], &sample.written()) > 0.99);
+}
+
+#[test]
 fn an_error_that_recurs_is_no_alternate_and_what_two_reads_spell_is_in_lower_case() {
     let mut sample = Sample::new(5);
     let chromosome = sample.random(300_000);
