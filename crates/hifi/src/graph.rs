@@ -30,8 +30,8 @@ pub(crate) struct Found {
 
 impl Record<'_> for Found {
     fn write(&self, out: &mut Vec<Word>) {
-        let (Overlaps { containers, support, contained, arcs }, mut notes) = (&self.overlaps, Vec::new());
-        u64::from(*support).write(&mut notes);
+        let (Overlaps { containers, support, copy_tenths, contained, arcs }, mut notes) = (&self.overlaps, Vec::new());
+        Of((u32::from(*support), u32::from(*copy_tenths))).write(&mut notes);
         write_all(containers, &mut notes);
         write_all(&Vec::from_iter(contained.chunks(2).map(|two| (two[0], two[two.len() - 1]))), &mut notes);
         write_all(arcs, &mut notes);
@@ -41,9 +41,10 @@ impl Record<'_> for Found {
     fn take(words: &mut &[Word]) -> Self {
         let stored = Stored::take(words);
         let notes = &mut stored.notes();
-        let (support, containers) = (u64::take(notes) as u32, take_all(notes));
+        let (Of::<(u32, u32)>((support, copy_tenths)), containers) = (Record::take(notes), take_all(notes));
+        let (support, copy_tenths) = (support as u16, copy_tenths as u16);
         let contained = take_all::<(u32, u32)>(notes).into_iter().flat_map(<[_; 2]>::from).collect();
-        let overlaps = Overlaps { containers, support, contained, arcs: take_all(notes) };
+        let overlaps = Overlaps { containers, support, copy_tenths, contained, arcs: take_all(notes) };
         Self { read: stored.read(), tag: stored.tag(), overlaps }
     }
 }
@@ -150,13 +151,15 @@ fn send_home(
     homes: &Dealer,
     (reads, nodes, arcs): (&mut Outbox, &mut Outbox, &mut Outbox),
 ) -> Result<()> {
-    let (&Read { id, weight, .. }, support) = (&found.read, found.overlaps.support);
+    let (&Read { id, weight, .. }, &Overlaps { support, copy_tenths, .. }) = (&found.read, &found.overlaps);
     if contained.contains(id) {
         let container = found.container_among(|id| !contained.contains(id)).map(|it| it.vertex.read());
-        return container.map_or(Ok(()), |id| nodes.send(homes.of(id), &Of(Node { id, span: 0, weight, support: 0 })));
+        return container.map_or(Ok(()), |id| {
+            nodes.send(homes.of(id), &Of(Node { id, span: 0, weight, support: 0, copy_tenths: 0 }))
+        });
     }
     reads.send_written(homes.of(id), |out| Stored::write_new(&found.read, found.tag, &[], out))?;
-    nodes.send(homes.of(id), &Of(Node { id, span: span(&found.read.tokens), weight, support }))?;
+    nodes.send(homes.of(id), &Of(Node { id, span: span(&found.read.tokens), weight, support, copy_tenths }))?;
     let among_nodes = found.overlaps.arcs.iter().filter(|(_, arc)| !contained.contains(arc.to.read()));
     let mut mirrored = among_nodes.flat_map(|&(from, arc)| [(from, arc), arc.mirrored(from)]);
     mirrored.try_for_each(|arc| arcs.send(homes.of(arc.0.read()), &Of(arc)))

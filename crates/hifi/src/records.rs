@@ -124,12 +124,12 @@ impl Flat for Node {
     type Words = [u64; 2];
 
     fn to_words(self) -> [u64; 2] {
-        [join(self.id, self.span), join(self.weight, self.support)]
+        [join(self.id, self.span), join(self.weight, u32::from(self.support) << 16 | u32::from(self.copy_tenths))]
     }
 
     fn from_words(words: [u64; 2]) -> Self {
-        let [(id, span), (weight, support)] = words.map(halves);
-        Self { id, span, weight, support }
+        let [(id, span), (weight, rest)] = words.map(halves);
+        Self { id, span, weight, support: (rest >> 16) as u16, copy_tenths: rest as u16 }
     }
 }
 

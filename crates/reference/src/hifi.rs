@@ -183,6 +183,7 @@ fn string_graph(reads: &Reads, overlaps: &BTreeMap<ReadId, Overlaps>) -> Graph {
                 span: hifi::span(&read.tokens),
                 weight: read.weight,
                 support: overlaps[&read.id].support,
+                copy_tenths: overlaps[&read.id].copy_tenths,
             },
         )
     };

@@ -22,6 +22,8 @@ const HEAVY_END: u64 = 30;
 const ALIKE_SPANS: u64 = 20;
 /// Their support says more than weights that differ by no more than this. In a deep molecule it says nothing, since that is thinned.
 const ALIKE_WEIGHTS: u64 = 60;
+/// A seed with up to so many tenths of the depth may be of one copy, or of its two haplotypes.
+const ANCHORED_TENTHS: i64 = 25;
 /// A bridge has at most so many reads.
 const BRIDGE_READS: usize = 3;
 
@@ -31,7 +33,7 @@ struct Way {
     /// The arcs into the vertex that have yet to be followed.
     missing: usize,
     /// The least support of the source and the reads between the two.
-    support: u32,
+    support: u16,
     weight: u64,
     /// The compressed bases from the end of the source to that of the vertex.
     span: i64,
@@ -43,7 +45,7 @@ impl Way {
     /// count for either. Of other ways, the one that passes over a copy of a repeat has more support, but less weight.
     /// One with far less support is a detour through reads that were corrected to another copy.
     fn is_better_than(self, other: Self) -> bool {
-        let is_miscorrected = self.support.max(other.support) > 3 * self.support.min(other.support) + 2;
+        let is_miscorrected = self.support.max(other.support) / 3 > self.support.min(other.support);
         let are_alike =
             self.span.abs_diff(other.span) <= ALIKE_SPANS && self.weight.abs_diff(other.weight) <= ALIKE_WEIGHTS;
         if are_alike || is_miscorrected {
@@ -85,6 +87,23 @@ impl Graph {
         for percent in [30, 50] {
             self.unlink_all(|graph, from, arc| graph.is_beaten(from, arc.overlap, percent));
             self.tidy(large);
+        }
+    }
+
+    /// Removes the reads that a path has only by overlaps within a repeat, unless the whole path is as deep, as that of a symbiont
+    /// is. Cleaning has left one way there, which may skip units of an array, or lead on from another copy.
+    pub(super) fn remove_unanchored(&mut self) {
+        let unitigs = self.unitigs();
+        let genome = self.usual_depth(&unitigs);
+        for mut path in unitigs {
+            let copies = |vertex: Vertex| i64::from(self.node(vertex).copy_tenths);
+            if path.iter().any(|&it| copies(it) > ANCHORED_TENTHS) {
+                let [weight, span] = self.size(&path);
+                let by_weight = (10 * weight * genome[1] / (span * genome[0]).max(1)) as i64;
+                let usual = by_weight.min(quantile(path.iter().map(|&it| (copies(it), 1)).collect(), 50));
+                path.retain(|&it| copies(it) > ANCHORED_TENTHS.max(usual * ANCHORED_TENTHS / 10));
+                path.into_iter().for_each(|vertex| self.remove(vertex));
+            }
         }
     }
 
@@ -153,7 +172,7 @@ impl Graph {
         let support = path.iter().map(|&it| self.node(it).support).min().unwrap_or(0);
         overlap > 0
             && (rivals.iter().all(|it| it.overlap > overlap)
-                || rivals.iter().all(|it| self.node(it.to).support > 2 * support + 1))
+                || rivals.iter().all(|it| self.node(it.to).support / 2 > support))
     }
 
     /// Keeps the best way through each bubble. Says whether there were any.
@@ -193,7 +212,7 @@ impl Graph {
     /// Where all walks from a fork meet again, but for those that end, and the best way to each vertex before that.
     fn bubble(&self, source: Vertex, most_reads: usize) -> Option<(Vertex, HashMap<Vertex, Way>)> {
         let mut ways =
-            HashMap::from_iter([(source, Way { missing: 0, support: u32::MAX, weight: 0, span: 0, from: source })]);
+            HashMap::from_iter([(source, Way { missing: 0, support: u16::MAX, weight: 0, span: 0, from: source })]);
         let (mut ready, mut waiting, mut heaviest_end) = (VecDeque::from([source]), 0, 0);
         loop {
             let from = ready.pop_front().filter(|_| ways.len() <= most_reads)?;

@@ -16,7 +16,9 @@ pub struct Node {
     /// The sum of its own [weight](super::Read::weight) and of those of the reads that it contains.
     pub weight: u32,
     /// As in its [`Overlaps`](super::overlaps::Overlaps).
-    pub support: u32,
+    pub support: u16,
+    /// Likewise.
+    pub copy_tenths: u16,
 }
 
 /// What has become of a read.

@@ -14,7 +14,7 @@ const LEAST_WEIGHT: u64 = 3;
 const LONGEST_REMOVED: i64 = 40_000;
 
 /// A short one is an allele if its reads have this percentage of the usual support. Otherwise it is an error that recurs.
-const ALLELE_PERCENT: i64 = 40;
+const ALLELE_PERCENT: i64 = 25;
 /// The reads that share such an error make no longer path.
 const MOST_ERRONEOUS_READS: usize = 12;
 
@@ -106,6 +106,7 @@ impl Graph {
         let mut drafts = self.take_circles(true);
         self.simplify();
         drafts.extend(self.take_circles(false));
+        self.remove_unanchored();
         let is_closed = |path: &[Vertex]| self.arcs(path[path.len() - 1]).len() == 1 && self.entries(path[0]) == 1;
         let kept = self.unitigs().into_iter().filter(|path| self.weight(path) >= LEAST_WEIGHT && is_wanted(self, path));
         drafts.extend(kept.map(|path| self.draft(&path, is_closed(&path))));

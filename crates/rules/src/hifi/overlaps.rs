@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::mem::replace;
 
 use super::compare::{GIVE_UP, Match};
+use super::tokens::is_periodic;
 use super::{Depth, Read, ReadId, Token, Vertex, span};
 
 /// The least overlap, in compressed bases.
@@ -55,7 +56,9 @@ pub struct Overlaps {
     /// The longest reads that contain it, the longest first.
     pub containers: Vec<Container>,
     /// The fewest reads that agree with it across any cut but the outermost. Few do at an error that correction has left.
-    pub support: u32,
+    pub support: u16,
+    /// The copies of the rarest seed by which an end of it overlaps others, in tenths. It is of the end that has more.
+    pub copy_tenths: u16,
     /// The reads that it contains.
     pub contained: Vec<ReadId>,
     /// The arcs from either of its strands, unless it is contained.
@@ -90,7 +93,7 @@ impl<'a> Match<'a> {
             || (0..2).any(clashes)
     }
 
-    /// Whether the overlap could as well be one with another copy of a repeat.
+    /// Whether the overlap lies in a tandem array, and would fit as well some units further on.
     fn is_blind(&self, own: &[Token], depth: Depth) -> bool {
         let shared = &own[self.own[0] as usize..=self.own[1] as usize];
         let is_short = 100 * shared.len() < SHORT_PERCENT * own.len().min(self.tokens.len());
@@ -98,7 +101,7 @@ impl<'a> Match<'a> {
             let recurs = |token: &&Token| read.iter().filter(|it| it.id() == token.id()).count() > 1;
             2 * shared.iter().filter(recurs).count() > shared.len()
         };
-        depth.is_repeat(self.least_count)
+        depth.is_repeat(self.least_count) && is_periodic(own)
             || repeats_exactly(shared)
             || is_short && (recurs_in(own) || recurs_in(self.tokens))
     }
@@ -142,7 +145,7 @@ impl Read {
         let (own, vertex, len) = (&self.tokens[..], Vertex::new(self.id, false), span(&self.tokens));
         let (mut found, mut containers, mut dovetails) = (Overlaps::default(), Vec::new(), Vec::new());
         let agreeing = Vec::from_iter(matches.iter().filter(|it| !it.has_conflict(own)));
-        found.support = support(own.len(), &agreeing);
+        found.support = support(own.len(), &agreeing).min(u16::MAX.into()) as u16;
         for it in agreeing {
             let (hangs, other_len) = (it.hangs(own).map(|two| two.map(span)), span(it.tokens));
             if (len - hangs[0][0] - hangs[1][0]).min(other_len - hangs[0][1] - hangs[1][1]) < LEAST_OVERLAP {
@@ -162,7 +165,15 @@ impl Read {
         found
             .containers
             .extend(containers.iter().take(MOST_CONTAINERS).map(|&(_, vertex, offset)| Container { vertex, offset }));
-        dovetails.retain(|it| containers.is_empty() && !it.0.is_blind(own, depth));
+        dovetails.retain(|_| containers.is_empty());
+        // A lesser overlap lies within a blind one, though it may be too short to show that.
+        let (len_of, mut blind) = (|it: &Match| it.own[1] - it.own[0], [0; 2]);
+        for &(it, is_first) in dovetails.iter().filter(|it| it.0.is_blind(own, depth)) {
+            blind[usize::from(is_first)] = len_of(it).max(blind[usize::from(is_first)]);
+        }
+        dovetails.retain(|&(it, is_first)| len_of(it) > blind[usize::from(is_first)]);
+        let rarest = |side: bool| dovetails.iter().filter(|it| it.1 == side).map(|it| it.0.least_count).min();
+        found.copy_tenths = (10 * rarest(false).max(rarest(true)).unwrap_or(0) / depth.0).min(u16::MAX.into()) as u16;
         for (it, is_first) in dovetails {
             let [at, there] = it.joint();
             found.arcs.push(match is_first {

@@ -152,6 +152,7 @@ impl Depth {
     }
 
     /// Whether one of a read's seeds is thin amid a repeat. There, errors recur by chance, and would pass for a variant of one copy.
+    /// Correction still uses it, since true variants are as thin before that.
     fn is_chance(self, tokens: &[Token], counted: &[Counted], at: usize, round: Round) -> bool {
         let Counted { seed, count } = counted[at];
         let is_in_repeat = || {
@@ -161,7 +162,7 @@ impl Depth {
         let middle = seed.at as usize / 2 + round.seed_len / 2;
         let is_in_array =
             || is_periodic(&tokens[middle.saturating_sub(NEAR_TOKENS)..tokens.len().min(middle + NEAR_TOKENS)]);
-        2 * count < self.0 && (is_in_repeat() || is_in_array())
+        round.thinning == Thinning::Never && 2 * count < self.0 && (is_in_repeat() || is_in_array())
     }
 
     /// The seeds by which a read finds its partners, the rarest first. `counted` are in the order of the read.
