@@ -35,7 +35,7 @@ pub struct Spelt {
 /// doubtful stretches, and its own bases.
 type SentPiece<'a> = (Of<(u32, u32)>, Of<(u32, u32)>, Keyed<u64, (u32, u32)>, Sequence<'a>);
 
-/// An alternate's draft and one of its sides, and what that faces.
+/// A draft and one of its sides, and what that faces.
 type SentOrigin = (Of<(u32, u32)>, Origin);
 
 const CIRCULAR: u32 = 1;
@@ -58,6 +58,7 @@ pub fn spell(
 ) -> Result<Spelt> {
     let (bases, layout) = (tiles.fetch_bases(team, scan)?, BucketLayout::for_words(team, tiles.span / 24));
     watcher.expect(bases.indices().len());
+    let mut variants = Vec::new();
     let ([pieces, origins], [spelt_tiles, spelt]) = together(team, [layout; 2], |[channel, origins]| {
         origins.with_outbox(|outbox| {
             let ends = (0..)
@@ -67,15 +68,19 @@ pub fn spell(
                 .try_for_each(|it: SentOrigin| outbox.send_by_hash(owner_of(it.0.0.0), &it))
         })?;
         let sent = channel.map(bases.indices(), |bucket, outbox| {
-            spell_bucket(&tiles, &bases, bucket, outbox).inspect(|_| watcher.advance())
+            spell_bucket(team, &tiles, &bases, bucket, outbox).inspect(|_| watcher.advance())
         })?;
-        Ok([sent.iter().map(|it| it.0).sum(), sent.iter().map(|it| it.1).sum::<Checksum>().0])
+        let totals = [sent.iter().map(|it| it.0).sum(), sent.iter().map(|it| it.1).sum::<Checksum>().0];
+        variants.extend(sent.into_iter().map(|it| it.2));
+        Ok(totals)
     })?;
     watcher.verify("the tiles that were spelt", spelt_tiles, tiles.count)?;
     let written =
         team.map(pieces.non_empty(), |bucket| Writer::write_bucket(team, options, [&pieces, &origins], bucket))?;
     let (lists, read_back): (Vec<_>, Vec<Checksum>) = written.into_iter().unzip();
-    let (contigs, alternates) = lists.into_iter().map(|[contigs, alternates]| (contigs, alternates)).unzip();
+    let (contigs, mut alternates): (_, Vec<_>) =
+        lists.into_iter().map(|[contigs, alternates]| (contigs, alternates)).unzip();
+    alternates.append(&mut variants);
     let sequences = Sequences::without_graph(team, HEADER_K, [contigs, alternates])?;
     watcher.verify("the sorted contigs, with those left out,", sequences.accounted_for, sequences.listed)?;
     let figures = team.for_each(sequences.contigs.chunks(), Figures::default, |figures, chunk| {
@@ -90,8 +95,14 @@ pub fn spell(
     Ok(Spelt { sequences, figures, is_ploidy_doubtful: tiles.is_ploidy_doubtful })
 }
 
-/// Spells the tiles of one bucket, and sends their pieces to the owners of their drafts. Gives their number, and the pieces' checksum.
-fn spell_bucket(tiles: &Tiles, bases: &Inbox, bucket: usize, outbox: &mut Outbox) -> Result<(u64, Checksum)> {
+/// Spells the tiles of one bucket, and sends their pieces to the owners of their drafts. Gives their number, the pieces' checksum, and their variants.
+fn spell_bucket(
+    team: &Team,
+    tiles: &Tiles,
+    bases: &Inbox,
+    bucket: usize,
+    outbox: &mut Outbox,
+) -> Result<(u64, Checksum, StoredContigs)> {
     let (members, ballots, bases) = (tiles.members.take(bucket)?, tiles.ballots.take(bucket)?, bases.take(bucket)?);
     let members = HashMap::from_iter(members.records().map(|it: Stored| (it.id(), Vec::from_iter(it.tokens()))));
     let bases =
@@ -101,10 +112,16 @@ fn spell_bucket(tiles: &Tiles, bases: &Inbox, bucket: usize, outbox: &mut Outbox
         votes.entry(tile).or_default().push(Vote { id, weight, ballot, bases: bases[&source] });
     }
     let (mut cutter, mut count, mut checksum) = (Cutter::default(), 0, Wrapping(0));
-    for Numbered { number, draft, is_circular, is_alternate, tile } in tiles.tiles.take(bucket)?.records() {
+    let mut variants = ContigList::new(HEADER_K);
+    for Numbered { number, draft, index, is_circular, is_alternate, tile } in tiles.tiles.take(bucket)?.records() {
         let flags = CIRCULAR * u32::from(is_circular) + ALTERNATE * u32::from(is_alternate);
         let votes = votes.remove(&number.into()).unwrap_or_default();
         for (position, piece) in (0..).zip(tile.spell(|id| &members[&id], &votes, &mut cutter)) {
+            for (bases, total_count, range) in piece.alternates() {
+                let origins = places::within(draft, index as usize, piece.bases.len(), range)
+                    .map(|it| it.filter(|_| position == 0));
+                variants.push_alternate(SequenceBuf::from_bases(&bases).sequence(), total_count, origins);
+            }
             let bases = SequenceBuf::from_bases(&piece.bases);
             let votes =
                 Keyed(piece.read_bases, piece.doubtful.iter().map(|it| (it.start as u32, it.end as u32)).collect());
@@ -114,7 +131,7 @@ fn spell_bucket(tiles: &Tiles, bases: &Inbox, bucket: usize, outbox: &mut Outbox
         }
         count += 1;
     }
-    Ok((count, checksum))
+    Ok((count, checksum, variants.store(team)?))
 }
 
 /// Makes one list of contigs and one of alternates.
@@ -191,7 +208,7 @@ impl Writer<'_> {
             match hifi::is_alternate(bases.len(), flags & ALTERNATE != 0, self.options) {
                 None => Ok(()),
                 Some(false) => {
-                    self.lists[0].push_with_case(bases, total_count(), &visits, flags & CIRCULAR != 0, &doubtful)
+                    self.lists[0].push_facing(bases, total_count(), &visits, flags & CIRCULAR != 0, &doubtful, origins)
                 }
                 Some(true) => self.lists[1].push_long_alternate(bases, total_count(), origins),
             }

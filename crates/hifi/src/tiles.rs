@@ -30,6 +30,8 @@ pub(crate) struct Numbered {
     /// The tiles of a draft have consecutive numbers.
     pub number: u32,
     pub draft: u32,
+    /// Its position in that.
+    pub index: u32,
     pub is_circular: bool,
     pub is_alternate: bool,
     pub tile: Tile,
@@ -38,7 +40,11 @@ pub(crate) struct Numbered {
 impl Record<'_> for Numbered {
     fn write(&self, out: &mut Vec<Word>) {
         let flags = [self.is_circular, self.is_alternate, self.tile.is_terminal[0], self.tile.is_terminal[1]];
-        [join(self.number, self.draft), flags.iter().rfold(0, |word, &flag| word << 1 | u64::from(flag))].write(out);
+        [
+            join(self.number, self.draft),
+            flags.iter().rfold(u64::from(self.index), |word, &flag| word << 1 | u64::from(flag)),
+        ]
+        .write(out);
         write_all(&Vec::from_iter(self.tile.entries.iter().map(|&arc| (Vertex::default(), arc))), out);
     }
 
@@ -47,7 +53,14 @@ impl Record<'_> for Numbered {
         let ((number, draft), [is_circular, is_alternate, begins, ends]) =
             (halves(numbers), [1, 2, 4, 8].map(|bit| flags & bit != 0));
         let entries = take_all::<(Vertex, Arc)>(words).into_iter().map(|it| it.1).collect();
-        Self { number, draft, is_circular, is_alternate, tile: Tile { entries, is_terminal: [begins, ends] } }
+        Self {
+            number,
+            draft,
+            index: (flags >> 4) as u32,
+            is_circular,
+            is_alternate,
+            tile: Tile { entries, is_terminal: [begins, ends] },
+        }
     }
 }
 
@@ -187,7 +200,14 @@ fn send_tiles(
     for (tile_number, (tile, seats)) in (first_tile..).zip(draft.tiles()) {
         to_owners.send(
             owners.of(tile_number),
-            &Numbered { number: tile_number, draft: number, is_circular, is_alternate, tile },
+            &Numbered {
+                number: tile_number,
+                draft: number,
+                index: tile_number - first_tile,
+                is_circular,
+                is_alternate,
+                tile,
+            },
         )?;
         seats.into_iter().try_for_each(|seat| to_homes.send(homes.of(seat.vertex.read()), &Of((tile_number, seat))))?;
     }

@@ -20,7 +20,7 @@ use thresh_rules::hifi::spell::{Piece, Vote};
 use thresh_rules::hifi::tiles::Voter;
 use thresh_rules::hifi::{self, Bases, Cutter, Depth, Figures, Match, Read, ReadId, Round, Token, TooNoisy, Vertex};
 
-use crate::contigs::{Contig, Sequences};
+use crate::contigs::{Contig, Sequences, locations};
 use crate::output::Assembly;
 
 /// The reads that are still in use.
@@ -76,7 +76,7 @@ pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) ->
     let (alleles, novel) = alleles(&drafts, &reads);
     let (drafts, _) = purged(drafts, alleles, |draft| novel.contains(&draft), Stated::new(options, read_bases));
     let sequences = spell(&drafts, &reads, &overlaps, &given, options).in_order();
-    let (mut figures, mut gfa) = (Figures::default(), GFA_HEADER.to_vec());
+    let (mut figures, mut gfa, locations) = (Figures::default(), GFA_HEADER.to_vec(), locations(&sequences.contigs));
     for (name, contig) in (0..).zip(&sequences.contigs) {
         // The reference has no use for the telomeres.
         figures.add(contig.bases.len(), contig.total_count, contig.is_circular, [&[]; 2]);
@@ -85,6 +85,8 @@ pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) ->
                 out.extend(contig.letters().take(if options.gfa { usize::MAX } else { 0 }));
                 Ok::<_, Infallible>(())
             });
+        let onward = contig.origins.map(|origin| locations.get(&origin?.end.unitig())?.entered_by(origin?.end));
+        contig.header(name, sequences.k).write_links(&mut gfa, &Names::of_contigs(options), onward, contig.is_circular);
     }
     Ok(Assembly {
         contigs: sequences.contigs_fasta(options),
@@ -258,6 +260,13 @@ fn spell(
         // Each part of the draft without a break, and the visits of its tiles.
         let mut parts = vec![(Piece::default(), Vec::new())];
         for (tile, mut more) in tiles.collect::<Vec<_>>().into_iter().enumerate() {
+            for (position, piece) in more.iter().enumerate() {
+                sequences.alternates.extend(piece.alternates().map(|(bases, total_count, range)| {
+                    let origins =
+                        places::within(number, tile, piece.bases.len(), range).map(|it| it.filter(|_| position == 0));
+                    Contig { bases, total_count, origins, ..Contig::default() }
+                }));
+            }
             let ((last, visits), first) = (parts.last_mut().expect("there is a first"), more.remove(0));
             let before = last.bases.len();
             visits.extend(places::visit(number, tile, before..before + first.bases.len()));
@@ -267,12 +276,14 @@ fn spell(
             parts.extend(more.into_iter().map(|piece| (piece, Vec::new())));
         }
         let (is_circular, origins) = if parts.len() == 1 { (draft.is_circular, origins) } else { (false, [None; 2]) };
-        for (Piece { bases, read_bases, doubtful }, visits) in parts {
+        for (Piece { bases, read_bases, doubtful, .. }, visits) in parts {
             let Some(is_alternate) = hifi::is_alternate(bases.len(), draft.is_alternate, options) else { continue };
             let contig = Contig { total_count: hifi::total_count(bases.len(), read_bases), bases, ..Contig::default() };
             match is_alternate {
                 true => sequences.alternates.push(Contig { origins, ..contig }),
-                false => sequences.contigs.push(Contig { is_circular, visits, lower_case: doubtful, ..contig }),
+                false => {
+                    sequences.contigs.push(Contig { is_circular, visits, origins, lower_case: doubtful, ..contig })
+                }
             }
         }
     }

@@ -71,6 +71,15 @@ impl Origin {
     }
 }
 
+impl Location {
+    /// The contig that is entered by an end of the unitig, and whether that is on its other strand, unless the contig goes on beyond that end.
+    pub fn entered_by(self, end: UnitigEnd) -> Option<(u64, bool)> {
+        let is_last = end.is_last() != self.visit.is_reversed;
+        let beyond = if is_last { self.contig_len - self.visit.start - self.visit.len } else { self.visit.start };
+        (beyond == 0).then_some((self.contig, is_last))
+    }
+}
+
 impl Place {
     /// Combines what the two ends of an alternate say. If they do not fit together, what the first end says is taken.
     pub fn of_ends(ends: [Option<Self>; 2]) -> Option<Self> {

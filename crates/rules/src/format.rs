@@ -150,7 +150,7 @@ impl SequenceHeader {
         }
         // Two unitigs that follow each other directly are linked in the graph already.
         for two in steps.windows(2).filter(|two| two.iter().any(|step| matches!(step.0, Segment::OfContig { .. }))) {
-            write_link(out, [two[0], two[1]], k);
+            write_link(out, [two[0], two[1]], Some(k - 1));
         }
 
         names.write(out, b"P\t", self.name);
@@ -165,6 +165,18 @@ impl SequenceHeader {
         }
         out.extend_from_slice(if steps.len() == 1 { b"\t*\n" } else { b"\n" });
         Ok(())
+    }
+
+    /// Appends the links of a contig that is one segment. `onward` has the contig and the strand that its first and its last end
+    /// lead to. The lengths of those overlaps are not known. A circle leads to itself.
+    pub fn write_links(&self, out: &mut Vec<u8>, names: &Names, onward: [Option<(u64, bool)>; 2], is_circular: bool) {
+        let segment = |name: u64| Segment::OfContig { contig: names.first + name, step: 1 };
+        if is_circular {
+            write_link(out, [(segment(self.name), false); 2], Some(0));
+        }
+        for (is_first, to) in [true, false].into_iter().zip(onward) {
+            to.inspect(|to| write_link(out, [(segment(self.name), is_first), (segment(to.0), to.1)], None));
+        }
     }
 
     fn write_segment_as<T>(&self, out: &mut Vec<u8>, segment: Segment, letters: impl FnOnce(&mut Vec<u8>) -> T) -> T {
@@ -209,17 +221,22 @@ impl Link {
 
     /// Appends the GFA link line.
     pub fn write(&self, out: &mut Vec<u8>, k: usize, has_paths: bool) {
-        write_link(out, [self.from, self.to].map(|(id, reversed)| (Segment::of_unitig(id, has_paths), reversed)), k);
+        write_link(
+            out,
+            [self.from, self.to].map(|(id, reversed)| (Segment::of_unitig(id, has_paths), reversed)),
+            Some(k - 1),
+        );
     }
 }
 
-fn write_link(out: &mut Vec<u8>, steps: [(Segment, bool); 2], k: usize) {
+fn write_link(out: &mut Vec<u8>, steps: [(Segment, bool); 2], overlap: Option<usize>) {
     out.push(b'L');
     for (segment, reversed) in steps {
         segment.write(out, b"\t");
         out.extend_from_slice(if reversed { b"\t-" } else { b"\t+" });
     }
-    write_number(out, b"\t", k as u64 - 1);
+    let Some(overlap) = overlap else { return out.extend_from_slice(b"\t*\n") };
+    write_number(out, b"\t", overlap as u64);
     out.extend_from_slice(b"M\n");
 }
 

@@ -1,16 +1,18 @@
 //! The stages that assemble accurate long reads alone. [`thresh_rules::hifi`] describes them, and [`thresh_hifi`] carries them out.
 //!
 //! The reads are saved as tokens once they are cut, after each round of correction, and with their overlaps. That takes a seventh of the saved batches.
+//! On several hosts, the contigs are saved too if Hi-C is to order them.
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
-use thresh_exchange::{Result, Team};
-use thresh_graph::UnitigGraph;
+use thresh_exchange::{Result, Team, Urgency};
+use thresh_graph::{Sequences, UnitigGraph};
 use thresh_hifi::{Collector, Index, Reads, Spelt, Tiles, Watcher};
 use thresh_reads::Batch;
 use thresh_report::{HifiUse, Library, UsedFor};
 use thresh_rules::hifi::{self, HEADER_K, MOST_READS, Round, TooNoisy};
 use thresh_rules::library::{GivenAs, Kind};
+use thresh_rules::table::DepthScale;
 use tokio::time::Instant;
 
 use crate::checkpoint::{Checkpoint, Slot};
@@ -19,6 +21,7 @@ use crate::contigs::{Finished, Statistics};
 use crate::count::{counting_speed, revise_shares, share_hashes};
 use crate::memory::mebibytes;
 use crate::progress::{Course, Phase};
+use crate::saved_sequences::SavedSequences;
 use crate::stage::Stage;
 
 const CUT: Phase = Phase::named("cut");
@@ -36,16 +39,31 @@ struct Corrected {
 /// Assembles such reads, unless they are too noisy. The whole team must call this.
 pub fn assemble_hifi(context: &Context) -> Result<Result<Finished, TooNoisy>> {
     context.progress.set_course(Course { has_tokens: true, orders: context.has_hic(), ..Course::default() });
-    let mut stage = Stage::first(context, ()).then("cut", (), |()| cut(context)).checkpoint(save, load);
+    let save = |corrected, slot: Slot| save(context.team, corrected, slot);
+    let mut stage = Stage::first(context, ()).then("cut", (), |()| cut(context)).checkpoint_behind(save, load);
     for (round, phase) in hifi::ROUNDS.into_iter().zip(CORRECT) {
-        stage = stage.then("correct", round, move |it| correct(context, it, round, phase)).checkpoint(save, load);
+        stage =
+            stage.then("correct", round, move |it| correct(context, it, round, phase)).checkpoint_behind(save, load);
     }
-    let stage = stage.then("overlap", hifi::OVERLAPPING, |it| overlap(context, it)).checkpoint(save, load);
+    let stage = stage.then("overlap", hifi::OVERLAPPING, |it| overlap(context, it)).checkpoint_behind(save, load);
     let last = |Corrected { reads, spectrum }| match reads {
         Ok(reads) => lay_out_and_spell(context, reads, spectrum).map(Ok),
         Err(reason) => Ok(Err(reason)),
     };
-    stage.then("lay out and spell", (), last).run()
+    let saved =
+        |key| SavedSequences { context, k: 0, key, are_always_saved: context.node.spans_hosts && context.has_hic() };
+    let save = move |finished: &Result<Finished, TooNoisy>, key| {
+        finished.iter().try_for_each(|it| saved(key).save(&it.sequences, || Ok((it.scale, &it.statistics))))
+    };
+    let restore = move |key| {
+        saved(key).restore()?.map(|(sequences, note)| finish(context.team, sequences, note).map(Ok)).transpose()
+    };
+    stage.then("lay out and spell", context.options, last).supplement(save, restore).run()
+}
+
+fn finish(team: &Team, sequences: Sequences, (scale, statistics): (DepthScale, Statistics)) -> Result<Finished> {
+    let graph = UnitigGraph::restore(team, HEADER_K, 0, |_| unreachable!("it has no portions"))?;
+    Ok(Finished::new(sequences, graph, scale, statistics))
 }
 
 fn cut(context: &Context) -> Result<Corrected> {
@@ -114,17 +132,17 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
         context.reads.batches,
     )?;
     context.enter(0, CONSENSUS);
+    team.catch_up_with(Urgency::High)?;
     let scan = |visit: &(dyn Fn(usize, &_) -> _ + Sync)| {
         context.scan_reads(|_| true, || (), |(), number, batch| visit(number, batch)).map(drop)
     };
-    let graph = UnitigGraph::restore(team, HEADER_K, 0, |_| unreachable!("it has no portions"))?;
     let Spelt { sequences, figures, is_ploidy_doubtful } =
         thresh_hifi::spell(team, context.options, tiles, scan, context)?;
     let used = HifiUse::new([summary.ids, summary.reads, graph_reads], &spectrum, &figures, is_ploidy_doubtful);
     let used = HifiUse { unused_short_bases: context.withheld.map_or(0, |it| it.unused_bases()), ..used };
     let mut statistics = Statistics { hifi: Some(used), libraries: vec![library(context)], ..Statistics::default() };
     statistics.tally.spectrum = spectrum;
-    Ok(Finished::new(sequences, graph, figures.scale(), statistics))
+    finish(team, sequences, (figures.scale(), statistics))
 }
 
 fn library(Context { reads, .. }: &Context) -> Library {
@@ -143,7 +161,9 @@ fn library(Context { reads, .. }: &Context) -> Library {
 #[derive(Serialize, Deserialize)]
 struct Saved(thresh_hifi::ReadsSummary, Spectrum);
 
-fn save(corrected: Corrected, slot: Slot) -> Result<Corrected> {
+/// The copies travel during the next stage, so first those of the last checkpoint are waited for.
+fn save(team: &Team, corrected: Corrected, slot: Slot) -> Result<Corrected> {
+    team.catch_up_with(Urgency::High)?;
     if let Corrected { reads: Ok(reads), spectrum } = &corrected {
         slot.save(&Saved(reads.summary, spectrum.clone()), reads.portions(), |number| reads.portion(number))?;
     }

@@ -9,6 +9,7 @@ use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader, Visit, lower
 use thresh_shuffle::{Record, RecordList, all_to_all};
 
 use super::list::Contig;
+use super::places::Places;
 use super::shelf::{SentPages, Shelf};
 use super::sorted::Contigs;
 use super::text::{Flush, Text, write_letters};
@@ -56,14 +57,21 @@ impl<'a> Text<'a> {
         })
     }
 
-    /// The same for contigs that were made without unitigs. Each is one segment, whatever it visits.
+    /// The same for contigs that were made without unitigs. Each is one segment, whatever it visits, and is linked to what it faces.
     fn of_paths_alone(team: &Team, contigs: &'a Contigs, names: Names) -> Result<Self> {
-        let is_first_node = team.rank() == 0;
+        let (is_first_node, places) = (team.rank() == 0, Places::find(team, contigs, contigs)?);
         Self::measured_in_steps(team, contigs.chunks(), move |chunk, out, flush| {
             if is_first_node && chunk == 0 {
                 out.extend_from_slice(GFA_HEADER);
             }
-            contigs.try_for_each(chunk, |name, contig| write_path((name, contig), &[], &names, out, flush))
+            let locations = places.locations(chunk)?;
+            contigs.try_for_each(chunk, |name, contig| {
+                write_path((name, contig), &[], &names, out, flush)?;
+                let onward =
+                    |side: usize| locations.get(&(2 * name + side as u64))?.entered_by(contig.origins[side]?.end);
+                contig.header(name).write_links(out, &names, [0, 1].map(onward), contig.is_circular);
+                Ok(())
+            })
         })
     }
 }

@@ -143,6 +143,19 @@ impl ContigList {
         is_circular: bool,
         lower_case: &[Range<usize>],
     ) -> Result<()> {
+        self.push_facing(sequence, total_count, visits, is_circular, lower_case, [None; 2])
+    }
+
+    /// The same for a contig whose first and last end may face others.
+    pub fn push_facing(
+        &mut self,
+        sequence: Bases,
+        total_count: u64,
+        visits: &[Visit],
+        is_circular: bool,
+        lower_case: &[Range<usize>],
+        mut origins: [Option<Origin>; 2],
+    ) -> Result<()> {
         let (reverse, mut words) =
             (self.is_other_strand_canonical(sequence, self.k)?, Vec::with_capacity(2 * visits.len()));
         if reverse {
@@ -153,7 +166,9 @@ impl ContigList {
         let whole = Visit { start: 0, len: sequence.len(), unitig: 0, is_reversed: reverse };
         lower_case.iter().for_each(|stretch| whole.place_of(stretch.clone()).write(&mut words));
         let (visits, lower_case) = words.split_at(words.len() - lower_case.len());
+        origins.rotate_left(reverse.into());
         self.add(Contig {
+            origins,
             is_circular,
             visits,
             lower_case,

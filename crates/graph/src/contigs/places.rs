@@ -1,7 +1,7 @@
 //! Finds the place of each alternate in the contigs.
 //!
 //! An alternate knows which unitigs it lies beside, and a contig knows which unitigs it visits. Both tell the bucket that
-//! the unitig's id picks, which answers the alternate. No bases travel.
+//! the unitig's id picks, which answers the alternate. No bases travel. Contigs of HiFi reads find the ends that they overlap in the same way.
 
 use std::collections::HashMap;
 
@@ -51,14 +51,16 @@ impl Places {
         }
         // A visit is a small part of its contig's record, but it takes twice as many words here.
         let layout = BucketLayout::for_words(team, contigs.team_words() / 2 + 8 * count);
-        let tasks = [contigs, alternates].into_iter().flat_map(|all| (0..all.chunks()).map(move |chunk| (all, chunk)));
-        let (_, notes) = all_to_all(team, layout, tasks.collect(), |(all, chunk), outbox| {
+        let tasks = [(contigs, true), (alternates, false)].into_iter();
+        let tasks = tasks.flat_map(|(all, are_faced)| (0..all.chunks()).map(move |chunk| (all, are_faced, chunk)));
+        let (_, notes) = all_to_all(team, layout, tasks.collect(), |(all, are_faced, chunk), outbox| {
             all.try_for_each(chunk, |name, contig| {
-                for visit in contig.visits() {
+                for visit in contig.visits().filter(|_| are_faced) {
                     let location = Location { contig: name, contig_len: contig.sequence.len(), visit };
                     outbox.send_by_hash(mix(visit.unitig), &Note::Visited(location))?;
                 }
-                for (side, origin) in (0..).zip(contig.origins).filter_map(|(side, origin)| Some((side, origin?))) {
+                let origins = (0..).zip(contig.origins).filter(|_| !are_faced);
+                for (side, origin) in origins.filter_map(|(side, origin)| Some((side, origin?))) {
                     outbox.send_by_hash(mix(origin.end.unitig()), &Note::Faced { alternate: name, side, origin })?;
                 }
                 Ok(())
@@ -84,10 +86,15 @@ impl Places {
         Ok(Self(found.into_lists(team)?))
     }
 
+    /// The location that each end of one chunk faces, by twice the name of its sequence and its side.
+    pub fn locations(&self, chunk: usize) -> Result<HashMap<u64, Location>> {
+        let records = self.0.get(chunk).map(RecordList::read).transpose()?;
+        Ok(records.iter().flat_map(|it| <(u64, Location)>::read_all(it)).collect())
+    }
+
     /// Gives a function from the name and the origins of an alternate of one chunk to its place.
     pub fn of_chunk(&self, chunk: usize) -> Result<impl Fn(u64, [Option<Origin>; 2]) -> Option<Place>> {
-        let records = self.0.get(chunk).map(RecordList::read).transpose()?;
-        let locations: HashMap<u64, Location> = records.iter().flat_map(|it| <(u64, Location)>::read_all(it)).collect();
+        let locations = self.locations(chunk)?;
         Ok(move |name: u64, origins: [Option<Origin>; 2]| {
             Place::of_ends(
                 [0, 1].map(|side| Some(origins[side]?.place(side, *locations.get(&(2 * name + side as u64))?))),

@@ -7,6 +7,9 @@ use crate::long_reads::polished;
 /// So many reads vote on a telomere up to its end.
 const FEWEST_IN_TELOMERE: usize = 3;
 
+/// A second spelling is an allele if it has so many reads, and half as many as the consensus.
+const FEWEST_IN_ALLELE: usize = 4;
+
 /// The spelling that more than half are equal to.
 fn majority<'a>(spellings: &[&'a [u8]]) -> Option<&'a [u8]> {
     let is_most = |one: &&[u8]| 2 * spellings.iter().filter(|other| *other == one).count() > spellings.len();
@@ -40,6 +43,14 @@ pub(super) fn consensus(spellings: &[&[u8]], out: &mut Vec<u8>) {
         let draft = equal.max_by_key(|all| (all.len(), Reverse(all[0].len().abs_diff(median))));
         polished(draft.expect("there is a spelling")[0], spellings)
     }));
+}
+
+/// The other allele among some spellings with this consensus, and its reads. Correction sees none that only changes the length of a run.
+pub(super) fn other_allele<'a>(spellings: &[&'a [u8]], consensus: &[u8]) -> Option<(&'a [u8], usize)> {
+    let mut others = Vec::from_iter(spellings.iter().copied().filter(|&it| it != consensus));
+    let least = FEWEST_IN_ALLELE.max((spellings.len() - others.len()).div_ceil(2));
+    others.sort_unstable();
+    others.chunk_by(|a, b| a == b).map(|all| (all[0], all.len())).filter(|it| it.1 >= least).max_by_key(|it| it.1)
 }
 
 /// The consensus of some spellings that begin at the same place and end anywhere, as far as a few of them go.

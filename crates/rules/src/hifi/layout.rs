@@ -38,7 +38,7 @@ pub struct Draft {
     pub is_circular: bool,
     /// Whether it is written to `alternates.fa`.
     pub is_alternate: bool,
-    /// The arcs that lead on from its first end and from its last, as long as it is a path of the graph.
+    /// The arcs that lead on from its first end and from its last, where those are ends of paths of the graph.
     pub links: [Vec<Arc>; 2],
     /// Where those two ends belong, if it is an alternate.
     pub beside: [Option<Beside>; 2],
@@ -64,6 +64,11 @@ impl Draft {
     /// Its compressed bases.
     pub fn span(&self) -> i64 {
         self.members.iter().map(|it| i64::from(it.span) - i64::from(it.entry.overlap)).sum()
+    }
+
+    /// The vertex by which an arc enters it on one side.
+    pub(super) fn inward(&self, side: usize) -> Vertex {
+        if side == 0 { self.members[0].entry.to } else { self.members[self.members.len() - 1].entry.to.flipped() }
     }
 
     /// Some of its members, as they would be by themselves on either strand.

@@ -1,7 +1,9 @@
-//! Says where the alternates belong in the contigs.
+//! Says where the alternates belong in the contigs, and which ends of contigs overlap.
 //!
 //! An end of an alternate lies [`Beside`] a read of a contig. That gives its distance from an end of one of the contig's tiles, which
 //! take the place of unitigs in its [`Origin`]. The distance is converted from compressed bases, and so may be off by a few kilobases.
+
+use std::ops::Range;
 
 use foldhash::HashMap;
 
@@ -16,9 +18,30 @@ fn tile_id(draft: u32, tile: usize) -> u64 {
 }
 
 /// Notes which bases of a contig were spelt by the tile with this position in its draft.
-pub fn visit(draft: u32, tile: usize, bases: std::ops::Range<usize>) -> Option<Visit> {
+pub fn visit(draft: u32, tile: usize, bases: Range<usize>) -> Option<Visit> {
     let (start, len) = (bases.start, bases.len());
     (len >= HEADER_K).then(|| Visit { start, len, unitig: tile_id(draft, tile), is_reversed: false })
+}
+
+/// The origins of an alternate that stands for some of the `len` bases that a tile has spelt.
+pub fn within(draft: u32, tile: usize, len: usize, bases: Range<usize>) -> [Option<Origin>; 2] {
+    let [first, last] = UnitigEnd::both(tile_id(draft, tile));
+    [(last, len - bases.start), (first, bases.end)].map(|(end, overlap)| Some(Origin { end, gap: -(overlap as i32) }))
+}
+
+/// Gives each end of a contig the end of another that it overlaps most. Where two choose each other, only one says so.
+fn link_contigs(drafts: &[Draft], origins: &mut [[Option<Origin>; 2]]) {
+    let linear = || (0..drafts.len()).filter(|&it| !drafts[it].is_alternate && !drafts[it].is_circular);
+    let ends = || linear().flat_map(|number| [(number, 0), (number, 1)]);
+    let entered = HashMap::from_iter(ends().map(|(number, side)| (drafts[number].inward(side), (number, side))));
+    let best =
+        |(number, side): (usize, usize)| drafts[number].links[side].iter().find_map(|it| entered.get(&it.to).copied());
+    for from in ends() {
+        let Some((number, side)) = best(from).filter(|&to| from <= to || best(to) != Some(from)) else { continue };
+        let members = &drafts[number].members;
+        let tile = side * (super::tiles::ranges(&positions(members), [0, members.len() - 1]).len() - 1);
+        origins[from.0][from.1] = Some(Origin { end: UnitigEnd::both(tile_id(number as u32, tile))[side], gap: 0 });
+    }
 }
 
 /// The origins of the first and of the last end of each draft. Only those beside a linear contig have any.
@@ -28,6 +51,7 @@ pub fn origins(drafts: &[Draft]) -> Vec<[Option<Origin>; 2]> {
         drafts[number].beside[side].inspect(|&it| wanted.entry(it.vertex.read()).or_default().push((number, side, it)));
     }
     let mut origins = vec![[None; 2]; drafts.len()];
+    link_contigs(drafts, &mut origins);
     for (contig, draft) in (0..).zip(drafts).filter(|it| !it.1.is_alternate && !it.1.is_circular) {
         let (members, positions) = (&draft.members, positions(&draft.members));
         // The compressed bases before each tile, and last those of all.

@@ -7,10 +7,10 @@
 use std::ops::Range;
 
 use super::compare::Match;
-use super::consensus::{consensus, of_open_ended};
+use super::consensus::{consensus, of_open_ended, other_allele};
 use super::figures::begins_with_telomere;
 use super::tiles::{Ballot, Tile};
-use super::{Bases, Cut, Cutter, ReadId, Token, Vertex, flipped, span};
+use super::{Bases, Cut, Cutter, HEADER_K, ReadId, Token, Vertex, flipped, span};
 use crate::long_reads::{polished, reverse_complement};
 
 /// A read is looked for so many compressed bases from where it is expected.
@@ -24,6 +24,8 @@ const FEWEST_VOTES: u32 = 3;
 /// A stretch of more bases than this is an array of a short unit. Unless so many reads have both of its cuts, those with one vote too.
 const LONG_STRETCH: usize = 500;
 const ENOUGH_VOTES: usize = 9;
+/// A variant is written with so many bases on each side of its stretch.
+const FLANK: usize = 64;
 /// Stands for a cut that a read lacks.
 const UNKNOWN: u32 = u32::MAX;
 
@@ -49,6 +51,20 @@ pub struct Piece {
     pub read_bases: u64,
     /// The stretches on which too few reads have voted, in order. They are written in lower case.
     pub doubtful: Vec<Range<usize>>,
+    /// The stretches that have another allele, with its bases and its reads.
+    pub variants: Vec<(Range<usize>, Vec<u8>, usize)>,
+}
+
+impl Piece {
+    /// Its variants with their flanks, each with the sum of the counts of its k-mers and the stretch that it stands for.
+    pub fn alternates(&self) -> impl Iterator<Item = (Vec<u8>, u64, Range<usize>)> {
+        self.variants.iter().filter_map(|(range, allele, reads)| {
+            let wide = range.start.saturating_sub(FLANK)..self.bases.len().min(range.end + FLANK);
+            let bases = [&self.bases[wide.start..range.start], allele, &self.bases[range.end..wide.end]].concat();
+            let kmers = bases.len().checked_sub(HEADER_K)? + 1;
+            Some((bases, (kmers * reads) as u64, wide))
+        })
+    }
 }
 
 /// A read, with the place in its bases of each cut of the tile from the `first` on.
@@ -225,10 +241,14 @@ fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
             read.unpack(range.clone(), &mut text);
         }
         let earlier = piece.bases.len();
-        consensus(&Vec::from_iter(ranges.iter().map(|range| &text[range.clone()])), &mut piece.bases);
+        let spellings = Vec::from_iter(ranges.iter().map(|range| &text[range.clone()]));
+        consensus(&spellings, &mut piece.bases);
         if voting.len() < ENOUGH_VOTES && piece.bases.len() - earlier > LONG_STRETCH {
             let draft = piece.bases.split_off(earlier);
             piece.bases.extend(polished_from_both_ends(draft, [from, firm[next]], reads));
+        }
+        if let Some((allele, reads)) = other_allele(&spellings, &piece.bases[earlier..]) {
+            piece.variants.push((earlier..piece.bases.len(), allele.to_vec(), reads));
         }
         if voting.len() < FEWEST_VOTES as usize {
             let joined = piece.doubtful.pop_if(|last| last.end == earlier);

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use super::{LONGEST_INSERTION, Run};
-use crate::hifi::Vertex;
 use crate::hifi::alleles::{Allele, Site};
 use crate::hifi::layout::{Beside, Draft, positions};
 use crate::hifi::overlaps::Arc;
@@ -22,11 +21,6 @@ type Side = (usize, usize);
 impl Draft {
     fn outer(&self, side: usize) -> End {
         End { member: [0, self.members.len() - 1][side], position: [0, self.span()][side], joint: None }
-    }
-
-    /// The vertex by which an arc enters it on one side.
-    fn inward(&self, side: usize) -> Vertex {
-        if side == 0 { self.members[0].entry.to } else { self.members[self.members.len() - 1].entry.to.flipped() }
     }
 }
 
@@ -197,6 +191,7 @@ impl Pieces {
         // What no walk from an open end reaches is a circle, which is left open.
         for first in ends().filter(|&(number, side)| self.0[number].ends[side].joint.is_none()).chain(ends()) {
             let (mut members, mut next, mut left_at) = (Vec::new(), Some(first), None::<(Site, usize)>);
+            let mut last = first;
             while let Some((number, side)) = next.filter(|it| std::mem::take(&mut is_left[it.0])) {
                 let Piece { draft, ends } = self.0[number];
                 let mut part = drafts[draft].part(ends[0].member..ends[1].member + 1, side == 1);
@@ -206,10 +201,12 @@ impl Pieces {
                 }
                 members.extend(if drafts[draft].is_circular { drafts[draft].members.clone() } else { part });
                 let joint = ends[1 - side].joint;
+                last = (number, 1 - side);
                 (next, left_at) = (joint.map(|it| (it.1, it.2)), joint.map(|it| (it.0, 1 - side)));
             }
             let is_circular = drafts[self.0[first.0].draft].is_circular;
-            joined.extend((!members.is_empty()).then_some(Draft { members, is_circular, ..Draft::default() }));
+            let links = [first, last].map(|end| self.links(end, drafts).to_vec());
+            joined.extend((!members.is_empty()).then_some(Draft { members, is_circular, links, ..Draft::default() }));
         }
         joined
     }

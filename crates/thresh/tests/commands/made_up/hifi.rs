@@ -153,6 +153,55 @@ fn deep_reads_take_the_place_of_short_ones_only_if_they_have_all_that_those_have
 }
 
 #[test]
+fn both_alleles_of_each_lone_variant_are_written() {
+    let mut sample = Sample::new(11);
+    let flanks = [(); 13].map(|()| sample.random(40_000));
+    let variants = [["GAACT", "GACCT"], ["CGGGGT", "CGGGT"], ["ACGTA", "ACATA"]];
+    let [one, other] =
+        [0, 1].map(|allele| String::from_iter((0..13).map(|at| flanks[at].clone() + variants[at % 3][allele])));
+    sample.assemble_hifi(&[(&one, 20), (&other, 20)], &[], "");
+    let written = both_strands(&sample.written());
+    for (at, allele) in (0..12).flat_map(|at| variants[at % 3].map(|allele| (at, allele))) {
+        let letters = [&flanks[at][39_970..], allele, &flanks[at + 1][..30]].concat();
+        assert!(written.iter().any(|it| it.contains(&letters)), "{allele} of variant {at}");
+    }
+    let (text, contig) = (sample.sandbox.read("out/alternates.fa"), &sample.sequences("out/contigs.fa")[0]);
+    let short = Vec::from_iter(
+        text.lines().step_by(2).zip(sample.sequences("out/alternates.fa")).filter(|it| it.1.len() < 1000),
+    );
+    assert!(short.len() >= 8, "{text}");
+    for (header, letters) in short {
+        let tag = |name: &str| header.split(' ').find_map(|it| it.strip_prefix(name)).expect(header);
+        let letters = if tag("ST:A:") == "-" { reverse_complement(&letters) } else { letters };
+        let [begin, end] = ["BG:i:", "EN:i:"].map(|name| tag(name).parse::<usize>().unwrap());
+        assert!(
+            contig[begin - 1..].starts_with(&letters[..30]) && contig[..end].ends_with(&letters[letters.len() - 30..]),
+            "{header}"
+        );
+    }
+}
+
+#[test]
+fn the_graph_links_the_contigs_at_a_long_repeat_and_closes_a_circle() {
+    let mut sample = Sample::new(12);
+    let (repeat, circle) = (sample.random(40_000), sample.random(30_000));
+    let [one, two] = [(); 2].map(|()| [sample.random(150_000), repeat.clone(), sample.random(150_000)].concat());
+    sample.assemble_hifi(&[(&one, 25), (&two, 25)], &[(&circle, 25)], "--gfa");
+    let (graph, contigs) = (sample.sandbox.read("out/graph.gfa"), sample.sequences("out/contigs.fa"));
+    let links = Vec::from_iter(graph.lines().filter(|it| it.starts_with('L')).map(|it| Vec::from_iter(it.split('\t'))));
+    let strand = |fields: &[&str]| {
+        let letters = &contigs[fields[0][1..].strip_suffix("_1").unwrap().parse::<usize>().unwrap() - 1];
+        if fields[1] == "-" { reverse_complement(letters) } else { letters.clone() }
+    };
+    assert_eq!(links.len(), 5, "{links:?} among {:?}", sample.contig_lengths());
+    for link in links {
+        let (from, to) = (strand(&link[1..]), strand(&link[3..]));
+        let is_circle = link[5] == "0M" && from == to && from.len() == circle.len();
+        assert!(is_circle || from[from.len() - READ..].contains(&to[..100]), "{link:?}");
+    }
+}
+
+#[test]
 fn an_error_that_recurs_is_no_alternate_and_what_two_reads_spell_is_in_lower_case() {
     let mut sample = Sample::new(5);
     let chromosome = sample.random(300_000);
