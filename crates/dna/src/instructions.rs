@@ -51,6 +51,34 @@ impl Instructions {
         matches!(self.0, Set::Avx512)
     }
 
+    /// Moves the bits of a word that a mask has together, to its low end.
+    #[inline(always)]
+    pub fn extract_bits(self, word: u64, mask: u64) -> u64 {
+        #[cfg(target_arch = "x86_64")]
+        if self.has_avx2() {
+            // SAFETY: that set includes BMI2.
+            return unsafe { std::arch::x86_64::_pext_u64(word, mask) };
+        }
+        // Each gap in the mask is closed in turn, from the highest down.
+        let (mut bits, mut gaps) = (word & mask, !mask);
+        while gaps != 0 {
+            let below = (1 << gaps.ilog2()) - 1;
+            (bits, gaps) = (bits & below | bits >> 1 & !below, gaps & below);
+        }
+        bits
+    }
+
+    /// The position of the set bit of a word that has so many others below it.
+    #[inline(always)]
+    pub fn nth_set_bit(self, word: u64, below: u32) -> u32 {
+        #[cfg(target_arch = "x86_64")]
+        if self.has_avx2() {
+            // SAFETY: that set includes BMI2.
+            return unsafe { std::arch::x86_64::_pdep_u64(1 << below, word) }.trailing_zeros();
+        }
+        (0..below).fold(word, |word, _| word & (word - 1)).trailing_zeros()
+    }
+
     /// Runs `work`. Whatever is inlined into it is compiled for this instruction set.
     #[inline(always)]
     pub fn run<T>(self, work: impl FnOnce() -> T) -> T {

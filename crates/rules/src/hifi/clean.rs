@@ -61,14 +61,14 @@ impl Graph {
     pub(super) fn clean(&mut self) {
         let [small, _] = BUBBLE_READS;
         for percent in [0, 30, 50, 70, 85] {
-            self.unlink_all(|graph, from, arc| {
+            self.unlink_among(self.forks(), |graph, from, arc| {
                 [from, arc.to.flipped()].iter().all(|&end| graph.is_beaten(end, arc.overlap, percent))
             });
             // The shortest overlaps pass over copies of tandem repeats, so they must not win a bubble.
             if percent < 50 { _ = self.remove_tips() } else { self.tidy(small) }
         }
         // An arc that is much shorter than a rival at one end need only be shorter at the other.
-        self.unlink_all(|graph, from, arc| {
+        self.unlink_among(self.forks(), |graph, from, arc| {
             graph.is_beaten(from, arc.overlap, 70) && graph.is_beaten(arc.to.flipped(), arc.overlap, 100)
         });
         self.tidy(small);
@@ -85,7 +85,7 @@ impl Graph {
         self.open_loops();
         self.tidy(large);
         for percent in [30, 50] {
-            self.unlink_all(|graph, from, arc| graph.is_beaten(from, arc.overlap, percent));
+            self.unlink_among(self.forks(), |graph, from, arc| graph.is_beaten(from, arc.overlap, percent));
             self.tidy(large);
         }
     }
@@ -123,8 +123,8 @@ impl Graph {
     /// Removes the tips that have a rival with no far shorter overlap, the lightest first. Says whether there were any.
     fn remove_tips(&mut self) -> bool {
         let tip = |graph: &Self, start| Vec::from_iter(graph.walk(start).take(TIP_READS + 1));
-        let open = self.vertices().filter(|&it| self.entries(it) == 0 && !self.arcs(it).is_empty());
-        let mut starts = Vec::from_iter(open.map(|start| (self.weight(&tip(self, start)), start)));
+        let mut starts =
+            Vec::from_iter(self.sources().into_iter().map(|start| (self.weight(&tip(self, start)), start)));
         starts.sort_unstable();
         let mut has_changed = false;
         for (_, start) in starts {
@@ -146,7 +146,7 @@ impl Graph {
     /// Such a *bridge* is a chimera, or a read of one copy of a repeat that was corrected to another where an error hid its variant.
     fn remove_bridges(&mut self) -> bool {
         let path = |graph: &Self, start| Vec::from_iter(graph.walk(start).take(BRIDGE_READS + 1));
-        let after_forks = self.vertices().map(|it| self.arcs(it)).filter(|arcs| arcs.len() > 1).flatten();
+        let after_forks = self.forks().into_iter().flat_map(|it| self.arcs(it));
         let mut starts = Vec::from_iter(after_forks.map(|arc| (self.weight(&path(self, arc.to)), arc.to)));
         starts.sort_unstable();
         let mut has_changed = false;
@@ -178,7 +178,7 @@ impl Graph {
     /// Keeps the best way through each bubble. Says whether there were any.
     fn pop_bubbles(&mut self, most_reads: usize) -> bool {
         let mut has_changed = false;
-        for source in self.vertices() {
+        for source in self.forks() {
             if self.arcs(source).len() < 2 || !self.may_meet(source, most_reads) {
                 continue;
             }

@@ -7,7 +7,7 @@ use crate::long_reads::polished;
 /// So many reads vote on a telomere up to its end.
 const FEWEST_IN_TELOMERE: usize = 3;
 
-/// A second spelling is an allele if it has so many reads, and half as many as the consensus.
+/// A second spelling is an allele if it has so many reads, and a third as many as the consensus.
 const FEWEST_IN_ALLELE: usize = 4;
 
 /// The spelling that more than half are equal to.
@@ -48,7 +48,7 @@ pub(super) fn consensus(spellings: &[&[u8]], out: &mut Vec<u8>) {
 /// The other allele among some spellings with this consensus, and its reads. Correction sees none that only changes the length of a run.
 pub(super) fn other_allele<'a>(spellings: &[&'a [u8]], consensus: &[u8]) -> Option<(&'a [u8], usize)> {
     let mut others = Vec::from_iter(spellings.iter().copied().filter(|&it| it != consensus));
-    let least = FEWEST_IN_ALLELE.max((spellings.len() - others.len()).div_ceil(2));
+    let least = FEWEST_IN_ALLELE.max((spellings.len() - others.len()).div_ceil(3));
     others.sort_unstable();
     others.chunk_by(|a, b| a == b).map(|all| (all[0], all.len())).filter(|it| it.1 >= least).max_by_key(|it| it.1)
 }

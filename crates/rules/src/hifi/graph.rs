@@ -3,6 +3,8 @@
 //! Within the graph, reads are numbered by their positions along its paths. Nothing is ever deleted, so that what cleaning has
 //! removed can be brought back and be laid out in its turn.
 
+use std::cmp::Reverse;
+
 use super::overlaps::Arc;
 use super::{ReadId, Vertex};
 
@@ -39,6 +41,48 @@ pub struct Graph {
     arcs: Vec<Arc>,
     /// For each vertex, where its arcs begin, how many it has, and how many are in use.
     lists: Vec<(u32, u8, u8)>,
+    /// The vertices that had several arcs to begin with, in order.
+    forks: Vec<Vertex>,
+    /// Those that may have no arc, though their other strand has.
+    ends: Vec<Vertex>,
+}
+
+/// Gives a function from the id of a node to the number of nodes with lesser ones.
+fn ranks(nodes: &[Node]) -> impl Fn(ReadId) -> u32 + use<> {
+    // For each 32 ids, which are nodes, and how many nodes come before them.
+    let mut ranks = vec![(0_u32, 0_u32); nodes.iter().map(|it| it.id as usize / 32 + 1).max().unwrap_or(0)];
+    nodes.iter().for_each(|node| ranks[node.id as usize / 32].0 |= 1 << (node.id % 32));
+    (1..ranks.len()).for_each(|at| ranks[at].1 = ranks[at - 1].1 + ranks[at - 1].0.count_ones());
+    move |id| {
+        let (bits, before) = ranks[id as usize / 32];
+        before + (bits & ((1 << (id % 32)) - 1)).count_ones()
+    }
+}
+
+/// Numbers so many reads along their longest overlaps. Neighbours are then together in memory, which makes cleaning several times as fast.
+fn along_paths(reads: usize, arcs: &[(Vertex, Arc)]) -> Vec<u32> {
+    const UNNUMBERED: u32 = u32::MAX;
+    // The number of each read, and for each of its strands the longest overlap and where that leads.
+    let mut steps =
+        Vec::from_iter((0..reads as u32).map(|read| (UNNUMBERED, [(0, Reverse(Vertex::new(read, false))); 2])));
+    for (from, arc) in arcs {
+        let best = &mut steps[from.read() as usize].1[usize::from(from.is_reversed())];
+        *best = (arc.overlap, Reverse(arc.to)).max(*best);
+    }
+    let mut next = 0;
+    for mut vertex in (0..2 * reads as u32).map(Vertex) {
+        loop {
+            let (number, best) = &mut steps[vertex.read() as usize];
+            if *number == UNNUMBERED {
+                (*number, next) = (next, next + 1);
+            }
+            vertex = best[usize::from(vertex.is_reversed())].1.0;
+            if steps[vertex.read() as usize].0 != UNNUMBERED {
+                break;
+            }
+        }
+    }
+    steps.iter().map(|it| it.0).collect()
 }
 
 impl Graph {
@@ -48,62 +92,38 @@ impl Graph {
     }
 
     /// Takes the reads and their [irreducible](super::overlaps::irreducible) arcs, in any order. An arc stays if its mirror image has.
-    pub fn new(nodes: Vec<Node>, arcs: Vec<(Vertex, Arc)>) -> Self {
-        let mut graph = Self::by_ids(nodes, arcs).along_paths();
-        graph.unlink_all(|graph, from, arc| graph.arc(arc.to.flipped(), from.flipped()).is_none());
+    ///
+    /// Ids are hashes, so nearly every access by one misses the cache. Only [`along_paths`] has to wait for each in turn.
+    pub fn new(given_nodes: Vec<Node>, mut given: Vec<(Vertex, Arc)>) -> Self {
+        let rank_of = ranks(&given_nodes);
+        let renamed = |vertex: Vertex, name: u32| Vertex::new(name, vertex.is_reversed());
+        given
+            .iter_mut()
+            .flat_map(|(from, arc)| [from, &mut arc.to])
+            .for_each(|it| *it = renamed(*it, rank_of(it.read())));
+        let numbers = along_paths(given_nodes.len(), &given);
+        let mut nodes = given_nodes.clone();
+        given_nodes.into_iter().for_each(|node| nodes[numbers[rank_of(node.id) as usize] as usize] = node);
+        let numbered = |vertex: Vertex| renamed(vertex, numbers[vertex.read() as usize]);
+        given.iter_mut().for_each(|(from, _)| *from = numbered(*from));
+        let (mut lists, mut arcs) = (vec![(0_u32, 0_u8, 0_u8); 2 * nodes.len()], vec![Arc::default(); given.len()]);
+        given.iter().for_each(|(from, _)| lists[from.index()].1 += 1);
+        (1..lists.len()).for_each(|at| lists[at].0 = lists[at - 1].0 + u32::from(lists[at - 1].1));
+        for (from, arc) in given {
+            let (start, _, used) = &mut lists[from.index()];
+            arcs[*start as usize + usize::from(*used)] = arc;
+            *used += 1;
+        }
+        let forks = Vec::from_iter((0..lists.len() as u32).map(Vertex).filter(|it| lists[it.index()].1 > 1));
+        for (start, all, _) in forks.iter().map(|it| lists[it.index()]) {
+            arcs[start as usize..][..all.into()].sort_unstable_by_key(|arc| (Reverse(arc.overlap), arc.to));
+        }
+        arcs.iter_mut().for_each(|arc| arc.to = numbered(arc.to));
+        let mut graph = Self { states: vec![State::InUse; nodes.len()], nodes, arcs, lists, forks, ends: Vec::new() };
+        graph.unlink_among(graph.vertices(), |graph, from, arc| graph.arc(arc.to.flipped(), from.flipped()).is_none());
         graph.lists.iter_mut().for_each(|list| list.1 = list.2);
+        graph.find_ends();
         graph
-    }
-
-    /// Numbers the reads in the order of their ids.
-    fn by_ids(mut nodes: Vec<Node>, mut given: Vec<(Vertex, Arc)>) -> Self {
-        nodes.sort_unstable_by_key(|node| node.id);
-        given.sort_unstable_by_key(|&(from, arc)| {
-            (u128::from(from.0) << 32 | u128::from(!arc.overlap)) << 32 | u128::from(arc.to.0)
-        });
-        // For each 32 ids, which are nodes, and how many nodes come before them.
-        let mut ranks = vec![(0_u32, 0_u32); nodes.last().map_or(0, |last| last.id as usize / 32 + 1)];
-        for (number, node) in (0..nodes.len() as u32).zip(&nodes).rev() {
-            let rank = &mut ranks[node.id as usize / 32];
-            *rank = (rank.0 | 1 << (node.id % 32), number);
-        }
-        let numbered = |vertex: Vertex| {
-            let (bits, before) = ranks[vertex.read() as usize / 32];
-            Vertex::new(before + (bits & ((1 << (vertex.read() % 32)) - 1)).count_ones(), vertex.is_reversed())
-        };
-        let mut lists = vec![(0, 0, 0); 2 * nodes.len()];
-        for (at, (from, _)) in (0..given.len() as u32).zip(&given).rev() {
-            let list: &mut (u32, u8, u8) = &mut lists[numbered(*from).index()];
-            *list = (at, list.1 + 1, list.1 + 1);
-        }
-        let arcs = given.into_iter().map(|(_, arc)| Arc { to: numbered(arc.to), ..arc }).collect();
-        Self { states: vec![State::InUse; nodes.len()], nodes, arcs, lists }
-    }
-
-    /// Numbers them along their longest overlaps instead. Neighbours are then together in memory, which makes cleaning several times as fast.
-    fn along_paths(self) -> Self {
-        const UNNUMBERED: u32 = u32::MAX;
-        let (mut numbers, mut order) = (vec![UNNUMBERED; self.nodes.len()], Vec::with_capacity(self.nodes.len()));
-        for start in self.vertices() {
-            let mut next = Some(start);
-            while let Some(vertex) = next {
-                if numbers[vertex.read() as usize] == UNNUMBERED {
-                    numbers[vertex.read() as usize] = order.len() as u32;
-                    order.push(vertex.read());
-                }
-                next =
-                    self.arcs(vertex).first().map(|arc| arc.to).filter(|to| numbers[to.read() as usize] == UNNUMBERED);
-            }
-        }
-        let (mut arcs, mut lists) = (Vec::with_capacity(self.arcs.len()), Vec::with_capacity(self.lists.len()));
-        for from in order.iter().flat_map(|&read| [false, true].map(|reverse| Vertex::new(read, reverse))) {
-            let own = self.arcs(from);
-            lists.push((arcs.len() as u32, own.len() as u8, own.len() as u8));
-            arcs.extend_from_slice(own);
-        }
-        arcs.iter_mut().for_each(|arc| arc.to = Vertex::new(numbers[arc.to.read() as usize], arc.to.is_reversed()));
-        let nodes = order.into_iter().map(|read| self.nodes[read as usize]).collect();
-        Self { nodes, states: self.states, arcs, lists }
     }
 
     pub(super) fn node(&self, vertex: Vertex) -> Node {
@@ -144,14 +164,38 @@ impl Graph {
                 let (start, _, used) = &mut self.lists[from.index()];
                 self.arcs[*start as usize..][at..usize::from(*used)].rotate_left(1);
                 *used -= 1;
+                self.ends.extend((*used == 0).then_some(from));
             }
         }
     }
 
-    /// Removes the arcs that a test picks. It sees the graph as it was before.
-    pub(super) fn unlink_all(&mut self, is_doomed: impl Fn(&Self, Vertex, &Arc) -> bool) {
+    /// The vertices that have several arcs, in order.
+    pub(super) fn forks(&self) -> Vec<Vertex> {
+        self.forks.iter().copied().filter(|&it| self.arcs(it).len() > 1).collect()
+    }
+
+    fn is_end(&self, vertex: Vertex) -> bool {
+        self.entries(vertex.flipped()) == 0 && self.entries(vertex) > 0
+    }
+
+    fn find_ends(&mut self) {
+        self.ends = self.vertices().filter(|&it| self.is_end(it)).collect();
+    }
+
+    /// The vertices that have arcs, and that none leads to.
+    pub(super) fn sources(&mut self) -> Vec<Vertex> {
+        self.ends = self.ends.iter().copied().filter(|&it| self.is_end(it)).collect();
+        self.ends.iter().map(|end| end.flipped()).collect()
+    }
+
+    /// Removes the arcs of some vertices that a test picks. It sees the graph as it was before.
+    pub(super) fn unlink_among(
+        &mut self,
+        vertices: impl IntoIterator<Item = Vertex>,
+        is_doomed: impl Fn(&Self, Vertex, &Arc) -> bool,
+    ) {
         let mut doomed = Vec::new();
-        for from in self.vertices() {
+        for from in vertices {
             doomed.extend(self.arcs(from).iter().filter(|arc| is_doomed(self, from, arc)).map(|arc| (from, arc.to)));
         }
         doomed.into_iter().for_each(|(from, to)| self.unlink(from, to));
@@ -178,12 +222,17 @@ impl Graph {
         let inverted = |state| if state == State::Removed { State::InUse } else { State::LaidOut };
         self.states.iter_mut().for_each(|state| *state = inverted(*state));
         for vertex in self.vertices() {
+            if self.states[vertex.read() as usize] != State::InUse {
+                self.lists[vertex.index()].2 = 0;
+                continue;
+            }
             let (start, all, _) = self.lists[vertex.index()];
             let is_used = |arc: &Arc| [vertex, arc.to].iter().all(|it| self.states[it.read() as usize] == State::InUse);
             let arcs = &mut self.arcs[start as usize..][..all.into()];
-            arcs.sort_unstable_by_key(|arc| (!is_used(arc), std::cmp::Reverse(arc.overlap), arc.to));
+            arcs.sort_unstable_by_key(|arc| (!is_used(arc), Reverse(arc.overlap), arc.to));
             self.lists[vertex.index()].2 = arcs.iter().filter(|arc| is_used(arc)).count() as u8;
         }
+        self.find_ends();
     }
 
     /// The path from a vertex for as long as it does not branch.

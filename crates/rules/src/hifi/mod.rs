@@ -19,6 +19,7 @@ pub mod choice;
 mod circles;
 mod clean;
 mod compare;
+mod compress;
 mod consensus;
 mod correct;
 mod deep;

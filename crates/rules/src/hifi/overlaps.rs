@@ -102,7 +102,8 @@ impl<'a> Match<'a> {
             2 * shared.iter().filter(recurs).count() > shared.len()
         };
         depth.is_repeat(self.least_count) && is_periodic(own)
-            || repeats_exactly(shared)
+            || is_within_array(own, self.own)
+            || is_within_array(self.tokens, self.other)
             || is_short && (recurs_in(own) || recurs_in(self.tokens))
     }
 
@@ -133,10 +134,18 @@ pub(super) fn support(len: usize, matches: &[&Match]) -> u32 {
     across.take(len.saturating_sub(outermost)).skip(outermost).min().unwrap_or(0) as u32
 }
 
-/// Whether some tokens are the same when they are shifted by any part of their length, up to four fifths.
-fn repeats_exactly(tokens: &[Token]) -> bool {
-    let is_alike = |(one, other): (&Token, &Token)| one.id() == other.id();
-    (1..=4 * tokens.len() / 5).any(|shift| tokens.iter().zip(&tokens[shift..]).all(is_alike))
+/// Whether some tokens of a read, from the first to the last, lie in an array of equal units. The read need show only a unit and a half.
+fn is_within_array(read: &[Token], [first, last]: [u32; 2]) -> bool {
+    let (first, last, is_alike) = (first as usize, last as usize, |two: &(&Token, &Token)| two.0.id() == two.1.id());
+    let is_period = |from: usize, to: usize| {
+        let before = read[..from].iter().rev().zip(read[..to].iter().rev()).take_while(is_alike).count();
+        let after = read[from..].iter().zip(&read[to..]).take_while(is_alike).count();
+        from - before <= first && last < to + after && 2 * (before + after) >= to - from
+    };
+    let recurs = |at: usize| {
+        (0..read.len()).any(|it| it != at && read[it].id() == read[at].id() && is_period(it.min(at), it.max(at)))
+    };
+    recurs(first) || recurs(last)
 }
 
 impl Read {

@@ -6,6 +6,7 @@
 use thresh_dna::{Instructions, mix};
 
 use super::Bases;
+use super::compress::Compressed;
 
 /// The length of the k-mers whose minimizers cut a read, in compressed bases. They fill a `u32`.
 const K: usize = 16;
@@ -102,75 +103,56 @@ pub struct Cut {
 /// Cuts reads, and keeps its buffers from one to the next.
 #[derive(Default)]
 pub struct Cutter {
-    bases: Vec<u8>,
-    /// The position in the read of each compressed base.
-    positions: Vec<u32>,
-    /// For each compressed base, the k-mer that ends with it. Later, a hash of that.
+    compressed: Compressed,
+    /// For each compressed base, a hash of the k-mer that begins with it.
     forward: Vec<u32>,
     /// The same for the other strand.
     backward: Vec<u32>,
     /// The hash by which those k-mers compete.
     hashes: Vec<u32>,
-    /// The last base and the hash of each k-mer that may be a minimizer.
+    /// The first base and the hash of each k-mer that may be a minimizer.
     candidates: Vec<(u32, u32)>,
 }
 
 impl Cutter {
     /// Cuts a read.
     pub fn cut(&mut self, read: Bases) -> Cut {
-        Instructions::best().run(
+        let instructions = Instructions::best();
+        instructions.run(
             #[inline(always)]
             || {
-                self.compress(read);
+                self.compressed.set(read, instructions);
                 self.hash();
                 self.find_candidates();
-                self.cut_at_minimizers()
+                let mut cut = self.cut_at_minimizers();
+                self.compressed.trace(&mut cut.cuts, instructions);
+                cut
             },
         )
     }
 
     #[inline(always)]
-    fn compress(&mut self, read: Bases) {
-        let Self { bases, positions, forward, .. } = self;
-        bases.clear();
-        read.unpack(0..read.len, false, bases);
-        positions.resize(read.len, 0);
-        let (mut runs, mut last) = (0, 4);
-        for (at, &base) in (0..).zip(&*bases) {
-            positions[runs] = at << 2 | u32::from(base);
-            runs += usize::from(base != last);
-            last = base;
-        }
-        forward.resize(runs, 0);
-        let (mut kept, mut kmer, positions) = (0, 0_u32, &mut positions[..runs]);
-        for at in 0..runs {
-            let element = positions[at];
-            kmer = kmer << 2 | element & 3;
-            (positions[kept], forward[kept]) = (element >> 2, kmer);
-            kept += 1;
-            // The last two bases are the third unit of a run.
-            if (kmer ^ kmer >> 4) & 0xff == 0 && kept >= 6 {
-                kept -= 2;
-                kmer = forward[kept - 1];
-            }
-        }
-        forward.truncate(kept);
-    }
-
-    #[inline(always)]
     fn hash(&mut self) {
-        let Self { forward, backward, hashes, .. } = self;
-        let scramble = |kmer: u32| {
+        let (Self { compressed, forward, backward, hashes, .. }, scramble) = (self, |kmer: u32| {
             let mixed = (kmer ^ kmer >> 15).wrapping_mul(0x2c1b_3c6d);
             (mixed ^ mixed >> 13).wrapping_mul(0x297a_2d39)
-        };
+        });
+        let (words, len) = compressed.bases();
+        forward.resize(32 * (words.len() - 1), 0);
+        for (two, kmers) in words.windows(2).zip(forward.as_chunks_mut::<32>().0) {
+            let halves = [two[0] as u32, (two[0] >> 32) as u32, two[1] as u32];
+            for (two, kmers) in halves.windows(2).zip(kmers.as_chunks_mut::<K>().0) {
+                *kmers = std::array::from_fn(|at| two[0] >> (2 * at) | two[1] << 1 << (31 - 2 * at));
+            }
+        }
+        forward.truncate((len + 1).saturating_sub(K));
         backward.resize(forward.len(), 0);
         hashes.resize(forward.len(), 0);
         for ((forward, backward), hash) in forward.iter_mut().zip(backward).zip(hashes) {
             let kmer = *forward;
-            let fours = (!kmer >> 2 & 0x3333_3333) | (!kmer & 0x3333_3333) << 2;
-            let other = ((fours >> 4 & 0x0f0f_0f0f) | (fours & 0x0f0f_0f0f) << 4).swap_bytes();
-            (*forward, *backward) = (scramble(kmer), scramble(other));
+            let fours = (kmer >> 2 & 0x3333_3333) | (kmer & 0x3333_3333) << 2;
+            let reversed = ((fours >> 4 & 0x0f0f_0f0f) | (fours & 0x0f0f_0f0f) << 4).swap_bytes();
+            (*forward, *backward) = (scramble(reversed), scramble(!kmer));
             // A cut within a run of two bases would lie elsewhere in the bases of the other strand.
             let changes = (kmer ^ kmer >> 4) >> (K - 4);
             *hash = if changes & 3 == 0 || changes & 12 == 0 { u32::MAX } else { forward.wrapping_add(*backward) };
@@ -180,8 +162,7 @@ impl Cutter {
     #[inline(always)]
     fn find_candidates(&mut self) {
         self.candidates.clear();
-        for (start, hashes) in (K as u32 - 1..).step_by(64).zip(self.hashes.get(K - 1..).unwrap_or_default().chunks(64))
-        {
+        for (start, hashes) in (0..).step_by(64).zip(self.hashes.chunks(64)) {
             let mut bits = (0..).zip(hashes).fold(0, |bits, (at, &hash)| bits | u64::from(hash <= GREATEST_HASH) << at);
             while bits != 0 {
                 let at = bits.trailing_zeros();
@@ -191,18 +172,18 @@ impl Cutter {
         }
     }
 
-    /// The last base of each minimizer.
+    /// The first base of each minimizer.
     #[inline(always)]
     fn minimizers(&self) -> impl Iterator<Item = usize> {
         let all = &self.candidates;
         all.iter().enumerate().filter_map(move |(index, &(at, hash))| {
-            let left = all[..index].iter().rev().find(|it| it.1 <= hash || at - it.0 > WINDOW);
-            let left = left.map_or(K as u32 - 2, |it| it.0);
-            let right = all[index + 1..].iter().find(|it| it.1 <= hash || it.0 - left > WINDOW);
-            (right.map_or(self.hashes.len() as u32, |it| it.0) - left > WINDOW).then_some(at as usize)
+            let from = all[..index].iter().rev().find(|it| it.1 <= hash || at - it.0 > WINDOW).map_or(0, |it| it.0 + 1);
+            let right = all[index + 1..].iter().find(|it| it.1 <= hash || it.0 - from >= WINDOW);
+            (right.map_or(self.hashes.len() as u32, |it| it.0) - from >= WINDOW).then_some(at as usize)
         })
     }
 
+    /// The cuts are still among the compressed bases.
     #[inline(always)]
     fn cut_at_minimizers(&self) -> Cut {
         let (mut ends, mut tokens) = (Vec::<usize>::with_capacity(self.hashes.len() / 64), Vec::new());
@@ -223,6 +204,6 @@ impl Cutter {
             }
             ends.push(end);
         }
-        Cut { tokens, cuts: ends.iter().map(|end| self.positions[end + 1 - K / 2]).collect() }
+        Cut { tokens, cuts: ends.iter().map(|end| (end + K / 2) as u32).collect() }
     }
 }
