@@ -32,9 +32,28 @@ The short reads could still polish the contigs between 6x and 16x. That would gi
 ## Under faults
 
 Of 300 further seeds of the simulator, all passed with HiFi alone, and all but 9138 beside pairs. That one ends in about four runs of ten with "only programs block".
-One node reads its two small, plain files of mates whole, with threads of the operating system, which escape the simulation. `draw_threads` expects that only of compressed files. It is during ingest, before any choice is made, and has not been mended.
+One node reads its two small, plain files of mates whole, with threads of the operating system, which escape the simulation. `draw_threads` expects that only of compressed files. It is during ingest, before any choice is made. The reader now asks the scheduler for its threads.
 
 ## Copies of a read
 
 The first sample counted every read, though the assembly counts reads with the same bases once. So Nanopore reads that were given twenty times looked deep and accurate, took the short reads' place, and were then refused as noisy.
 The test of very deep reads in a pipe found that. The sample now counts the copies of a read once.
+
+## What the long reads lack
+
+A tester found three ways in which the switch gave a wrong answer without a word: HiFi reads of a variety 0.3% to 1% apart replaced the sample, a plasmid or a chromosome of 12% that only the pairs had was in no file,
+and a deep symbiont made 3x of the host pass for deep. The line of 80% had to allow for the short reads' own errors, and so could see none of that.
+
+Now each probe is counted in the short reads too, and only those that four have are asked for. Errors of deep repeats recur as often, so a probe must also have a twentieth of the count of the next stretch of its read.
+These are the lacking probes for each thousand, with 2 Mb, 40x of pairs and 13x of HiFi (20x for the varieties):
+
+| The HiFi reads are of | In four short reads | And a twentieth of the next stretch |
+|---|---|---|
+| The same `cereal`, inbred or not | 0.8 | 0 |
+| The same `wheat`; `skew` | 4; 13 | 1.4; 2.4 |
+| The same `cereal`, with 1% of errors in the pairs; with `--dephasing 0.3` | 19; 6 | 8; 6 |
+| The same `plant`, whose long reads lack the organelles | 34 | 35 |
+| A variety of `haploid` 0.02% apart; of `cereal` 0.05%, 0.1% and 0.3% apart | 11; 9, 33, 80 | 11; 8, 31, 76 |
+
+The line is at 10. For the symbiont, 85% of those probes must be in five long reads. The price is one more pass over the short reads, and that a sample whose pairs have 1% of something else gets the shorter contigs, with a line in the log that says how to get the long ones.
+Assembling just the short reads that the contigs lack would give both, and would also keep a plasmid that is too small to be sampled. It has not been tried.

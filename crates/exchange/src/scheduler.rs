@@ -35,6 +35,11 @@ pub trait Scheduler: Send + Sync {
         self.run_together(threads, work);
     }
 
+    /// How many of the `wanted` threads may block, if a library starts them and not this scheduler.
+    fn foreign_threads(&self, wanted: usize) -> usize {
+        wanted
+    }
+
     /// Ends the threads that are kept for the caller. Otherwise they end with its own.
     fn end_kept_threads(&self) {}
 

@@ -9,7 +9,7 @@
 use foldhash::HashMap;
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_rules::hifi::seeds::{Counted, Hit, Place, Seed, seed_of};
+use thresh_rules::hifi::seeds::{Counted, Hit, Place, all_seeds};
 use thresh_rules::hifi::{self, Depth, Match, Read, ReadId, Round, Token, Vertex};
 use thresh_shuffle::{Bucket, BucketId, BucketLayout, Inbox, Outbox, Record, RecordList, Word, all_to_all, together};
 
@@ -79,15 +79,15 @@ impl Groups {
 /// The reads that a bucket of groups has fetched, on both strands.
 struct Fetched<'a> {
     tokens: Vec<Token>,
-    /// Each with the position of its first token. Those of its other strand follow its own.
-    reads: HashMap<ReadId, (Stored<'a>, usize)>,
+    /// Each with the position of its first token, their number, and its label. The tokens of its other strand follow its own.
+    reads: HashMap<ReadId, (Stored<'a>, [u32; 2], Option<ReadId>)>,
 }
 
 impl<'a> Fetched<'a> {
     fn new(bucket: &'a Bucket) -> Self {
         let (mut tokens, mut reads) = (Vec::with_capacity(4 * bucket.words()), HashMap::default());
         for read in bucket.records::<Stored>() {
-            reads.insert(read.id(), (read, tokens.len()));
+            reads.insert(read.id(), (read, [tokens.len(), read.tokens().len()].map(|it| it as u32), read.tag().label));
             tokens.extend(read.tokens());
             tokens.extend(read.tokens().rev().map(Token::flipped));
         }
@@ -95,8 +95,7 @@ impl<'a> Fetched<'a> {
     }
 
     fn tokens_of(&self, vertex: Vertex) -> &[Token] {
-        let (read, start) = self.reads[&vertex.read()];
-        let len = read.tokens().len();
+        let [start, len] = self.reads[&vertex.read()].1.map(|it| it as usize);
         &self.tokens[start + usize::from(vertex.is_reversed()) * len..][..len]
     }
 }
@@ -112,10 +111,10 @@ fn choose(
     for stored in Stored::read_all(reads) {
         let read = stored.read();
         let own = counts[counts.partition_point(|&word| halves(word).0 < read.id)..].iter().map(|&word| halves(word));
-        let counted = Vec::from_iter(own.take_while(|it| it.0 == read.id).map(|(_, rest)| {
-            let position = rest as usize >> 17;
-            let seed: Seed = seed_of(&read.tokens[position..][..round.seed_len], position).expect("it was counted");
-            Counted { seed, count: rest & 0xffff }
+        let seeds = Vec::from_iter(all_seeds(&read.tokens, round.seed_len));
+        let counted = Vec::from_iter(own.take_while(|it| it.0 == read.id).map(|(_, rest)| Counted {
+            seed: seeds[rest as usize >> 17].expect("it was counted"),
+            count: rest & 0xffff,
         }));
         match round.weight(&read, &counted, depth) {
             Some(weight) => visit(
@@ -191,7 +190,7 @@ impl Index {
                     let matches = hifi::matches(&read.tokens, (&chosen, round), &hits, |it| fetched.tokens_of(it));
                     *done += 1;
                     let neighbours = matches.iter().filter_map(|it| it.neighbour(depth));
-                    let labels = neighbours.flat_map(|it| [it, fetched.reads[&it].0.tag().label.unwrap_or(id)]);
+                    let labels = neighbours.flat_map(|it| [it, fetched.reads[&it].2.unwrap_or(id)]);
                     lists.push(team, |out| work(&read, Tag { label: labels.min(), ..stored.tag() }, &matches, out))
                 })?;
                 watcher.advance();

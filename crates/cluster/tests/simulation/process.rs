@@ -109,6 +109,10 @@ impl Scheduler for Coroutines {
         }))));
     }
 
+    fn foreign_threads(&self, _: usize) -> usize {
+        1
+    }
+
     fn run_together(&self, threads: usize, work: &(dyn Fn() + Sync)) {
         // SAFETY: this function does not return before every coroutine that has the reference has ended. If the process
         // is killed meanwhile, none of them runs again.

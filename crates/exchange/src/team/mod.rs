@@ -167,6 +167,11 @@ impl Team {
         self.threads
     }
 
+    /// As in [`Scheduler::foreign_threads`].
+    pub fn foreign_threads(&self, wanted: usize) -> usize {
+        self.scheduler.foreign_threads(wanted)
+    }
+
     /// What this node has to work with.
     pub fn capacity(&self) -> Capacity {
         Capacity { threads: self.threads, pool_bytes: self.pool.limit() }

@@ -3,12 +3,16 @@
 use thresh_dna::mix;
 
 use super::seeds::{Counted, Hit};
+use super::tokens::{common_prefix, common_suffix};
 use super::{Depth, ReadId, Round, Thinning, Token, Vertex};
 
 /// Two reads have parted if they share no token for so many compressed bases.
 pub(super) const GIVE_UP: u32 = 1500;
 /// So many diagonals of one partner are tried.
 const MOST_TRIES: usize = 4;
+
+/// Two uncorrected reads seldom have more differences.
+const USUAL_DIFFERENCES: usize = 16;
 
 /// Between two tokens that both reads have, they differ.
 #[derive(Clone, Copy, Debug)]
@@ -84,10 +88,9 @@ impl<'a> Match<'a> {
         let (other, step) = (self.tokens, if SIDE == 0 { usize::MAX } else { 1 });
         let (mut at, mut there) = (self.own[SIDE] as usize, self.other[SIDE] as usize);
         self.tails[SIDE] = 'parted: loop {
-            let is_same = |(one, two): &(&Token, &Token)| one.id() == two.id();
             let same = match SIDE {
-                0 => own[..at].iter().rev().zip(other[..there].iter().rev()).take_while(is_same).count(),
-                _ => own[at + 1..].iter().zip(&other[there + 1..]).take_while(is_same).count(),
+                0 => common_suffix(&own[..at], &other[..there]),
+                _ => common_prefix(&own[at + 1..], &other[there + 1..]),
             };
             (at, there) = (at.wrapping_add(step.wrapping_mul(same)), there.wrapping_add(step.wrapping_mul(same)));
             self.shared += same as u32;
@@ -109,6 +112,7 @@ impl<'a> Match<'a> {
             }
             let ordered =
                 |near: usize, far: usize| if SIDE == 0 { [far, near] } else { [near, far] }.map(|it| it as u32);
+            self.differences.reserve(if self.differences.is_empty() { USUAL_DIFFERENCES } else { 1 });
             self.differences.push(Difference { own: ordered(at, next), other: ordered(there, other_next) });
             (at, there, self.shared) = (next, other_next, self.shared + 1);
         };

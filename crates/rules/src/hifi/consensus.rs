@@ -21,7 +21,9 @@ fn median_runs(spellings: &[&[u8]]) -> Option<Vec<u8>> {
     let runs = Vec::from_iter(spellings.iter().map(|bases| Vec::from_iter(bases.chunk_by(|a, b| a == b))));
     let compressed = Vec::from_iter(runs.iter().map(|runs| Vec::from_iter(runs.iter().map(|run| run[0]))));
     let model = majority(&Vec::from_iter(compressed.iter().map(Vec::as_slice)))?;
-    let voters = Vec::from_iter(runs.iter().zip(&compressed).filter(|it| it.1 == model).map(|it| it.0));
+    let mut voters = Vec::from_iter(runs.iter().zip(&compressed).filter(|it| it.1 == model).map(|it| it.0));
+    // A tie between AAC and ACC would give AACC.
+    voters.truncate(voters.len() - 1 + voters.len() % 2);
     let (mut lens, mut bases) = (Vec::new(), Vec::new());
     for (at, &base) in model.iter().enumerate() {
         lens.clear();
@@ -49,6 +51,9 @@ pub(super) fn consensus(spellings: &[&[u8]], out: &mut Vec<u8>) {
 pub(super) fn other_allele<'a>(spellings: &[&'a [u8]], consensus: &[u8]) -> Option<(&'a [u8], usize)> {
     let mut others = Vec::from_iter(spellings.iter().copied().filter(|&it| it != consensus));
     let least = FEWEST_IN_ALLELE.max((spellings.len() - others.len()).div_ceil(3));
+    if others.len() < least {
+        return None;
+    }
     others.sort_unstable();
     others.chunk_by(|a, b| a == b).map(|all| (all[0], all.len())).filter(|it| it.1 >= least).max_by_key(|it| it.1)
 }

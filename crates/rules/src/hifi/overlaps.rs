@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::mem::replace;
 
 use super::compare::{GIVE_UP, Match};
-use super::tokens::is_periodic;
+use super::tokens::{common_prefix, common_suffix, is_periodic};
 use super::{Depth, Read, ReadId, Token, Vertex, span};
 
 /// The least overlap, in compressed bases.
@@ -98,7 +98,7 @@ impl<'a> Match<'a> {
         let shared = &own[self.own[0] as usize..=self.own[1] as usize];
         let is_short = 100 * shared.len() < SHORT_PERCENT * own.len().min(self.tokens.len());
         let recurs_in = |read: &[Token]| {
-            let recurs = |token: &&Token| read.iter().filter(|it| it.id() == token.id()).count() > 1;
+            let recurs = |token: &&Token| occurrences(read, **token) > 1;
             2 * shared.iter().filter(recurs).count() > shared.len()
         };
         depth.is_repeat(self.least_count) && is_periodic(own)
@@ -134,18 +134,22 @@ pub(super) fn support(len: usize, matches: &[&Match]) -> u32 {
     across.take(len.saturating_sub(outermost)).skip(outermost).min().unwrap_or(0) as u32
 }
 
+fn occurrences(read: &[Token], token: Token) -> u32 {
+    read.iter().map(|it| u32::from(it.id() == token.id())).sum()
+}
+
 /// Whether some tokens of a read, from the first to the last, lie in an array of equal units. The read need show only a unit and a half.
 fn is_within_array(read: &[Token], [first, last]: [u32; 2]) -> bool {
-    let (first, last, is_alike) = (first as usize, last as usize, |two: &(&Token, &Token)| two.0.id() == two.1.id());
+    let (first, last) = (first as usize, last as usize);
     let is_period = |from: usize, to: usize| {
-        let before = read[..from].iter().rev().zip(read[..to].iter().rev()).take_while(is_alike).count();
-        let after = read[from..].iter().zip(&read[to..]).take_while(is_alike).count();
+        let before = common_suffix(&read[..from], &read[..to]);
+        let after = common_prefix(&read[from..], &read[to..]);
         from - before <= first && last < to + after && 2 * (before + after) >= to - from
     };
     let recurs = |at: usize| {
         (0..read.len()).any(|it| it != at && read[it].id() == read[at].id() && is_period(it.min(at), it.max(at)))
     };
-    recurs(first) || recurs(last)
+    [first, last].into_iter().any(|at| occurrences(read, read[at]) > 1 && recurs(at))
 }
 
 impl Read {
@@ -156,7 +160,11 @@ impl Read {
         let agreeing = Vec::from_iter(matches.iter().filter(|it| !it.has_conflict(own)));
         found.support = support(own.len(), &agreeing).min(u16::MAX.into()) as u16;
         for it in agreeing {
-            let (hangs, other_len) = (it.hangs(own).map(|two| two.map(span)), span(it.tokens));
+            let hangs = it.hangs(own).map(|two| two.map(span));
+            let differences =
+                it.differences.iter().map(|at| span(at.of_other(it.tokens)).wrapping_sub(span(at.of_own(own))));
+            let other_len =
+                differences.fold(len - hangs[0][0] - hangs[1][0] + hangs[0][1] + hangs[1][1], u32::wrapping_add);
             if (len - hangs[0][0] - hangs[1][0]).min(other_len - hangs[0][1] - hangs[1][1]) < LEAST_OVERLAP {
                 continue;
             }

@@ -48,20 +48,46 @@ pub struct Counted {
     pub count: u32,
 }
 
+/// What a hash is multiplied by before each token is added.
+const FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+
+impl Seed {
+    /// Takes the hashes of both strands, unless they are equal.
+    #[inline]
+    fn new(forward: u64, backward: u64, position: usize) -> Option<Self> {
+        let at = 2 * position as u32 + u32::from(forward > backward);
+        (forward != backward).then(|| Self { key: mix(forward.min(backward)), at })
+    }
+}
+
 /// The seed of some tokens, of which the first has this position, unless it is its own other strand.
 #[inline]
-pub fn seed_of(run: &[Token], position: usize) -> Option<Seed> {
-    let add = |sum: u64, token: Token| sum.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(token.id().into());
-    let (forward, backward) = (run.iter().copied().fold(1, add), super::flipped(run).fold(1, add));
-    let at = 2 * position as u32 + u32::from(forward > backward);
-    (forward != backward).then(|| Seed { key: mix(forward.min(backward)), at })
+pub(super) fn seed_of(run: &[Token], position: usize) -> Option<Seed> {
+    let add = |sum: u64, token: Token| sum.wrapping_mul(FACTOR).wrapping_add(token.id().into());
+    Seed::new(run.iter().copied().fold(1, add), super::flipped(run).fold(1, add), position)
+}
+
+/// The same for each run of `len` tokens in turn, from the hashes of the prefixes of both strands.
+pub fn all_seeds(tokens: &[Token], len: usize) -> impl ExactSizeIterator<Item = Option<Seed>> + use<> {
+    let (mut prefixes, shift) = (vec![[0_u64; 2]; tokens.len() + 1], FACTOR.wrapping_pow(len as u32));
+    for (at, two) in tokens.iter().copied().zip(super::flipped(tokens)).map(<[_; 2]>::from).enumerate() {
+        prefixes[at + 1] = [0, 1].map(|it| prefixes[at][it].wrapping_mul(FACTOR).wrapping_add(two[it].id().into()));
+    }
+    let count = prefixes.len().saturating_sub(len);
+    let hash = move |at: usize, strand: usize| {
+        prefixes[at + len][strand].wrapping_sub(prefixes[at][strand].wrapping_sub(1).wrapping_mul(shift))
+    };
+    (0..count).map(move |at| Seed::new(hash(at, 0), hash(count - 1 - at, 1), at))
 }
 
 /// The seeds of `len` tokens that are counted, in no particular order. They are every second one, by their keys.
 pub fn seeds(tokens: &[Token], len: usize) -> Vec<Seed> {
-    let all = tokens.windows(len).enumerate().filter_map(|(position, run)| seed_of(run, position));
-    let mut seeds = Vec::with_capacity(tokens.len());
-    seeds.extend(all.filter(|seed| seed.key & 1 == 0));
+    let (mut seeds, mut kept) = (vec![Seed { key: 0, at: 0 }; tokens.len()], 0);
+    for seed in all_seeds(tokens, len).flatten() {
+        seeds[kept] = seed;
+        kept += usize::from(seed.key & 1 == 0);
+    }
+    seeds.truncate(kept);
     let mut slots = [0_u16; 256];
     seeds.iter().for_each(|seed| slots[(seed.key >> 1) as u8 as usize] += 1);
     if slots.iter().any(|&count| usize::from(count) > MOST_REPEATS) {

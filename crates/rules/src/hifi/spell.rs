@@ -120,10 +120,11 @@ impl<'a> Placed<'a> {
         self.cuts.get(cut.checked_sub(self.first)?).filter(|&&at| at != UNKNOWN).map(|&at| at as usize)
     }
 
-    /// Its bases between two cuts, if it has both.
+    /// Those of its [unpacked](Self::unpacked) bases that lie between two cuts, if it has both.
     fn between(&self, from: usize, to: usize) -> Option<Range<usize>> {
         let (from, to) = self.base_at(from).zip(self.base_at(to))?;
-        Some(from.min(to)..from.max(to))
+        let len = self.vote.bases.len;
+        Some(if self.vote.ballot.is_reversed { len - from..len - to } else { from..to })
     }
 
     /// Its bases beyond a cut that it has, on one side of the tile. They run outwards.
@@ -140,8 +141,11 @@ impl<'a> Placed<'a> {
         self.beyond(cut, side).filter(|bases| begins_with_telomere(&reverse_complement(bases)))
     }
 
-    fn unpack(&self, range: Range<usize>, out: &mut Vec<u8>) {
-        self.vote.bases.unpack(range, self.vote.ballot.is_reversed, out);
+    /// All its bases, on the strand of the tile.
+    fn unpacked(&self) -> Vec<u8> {
+        let mut bases = Vec::new();
+        self.vote.bases.unpack(0..self.vote.bases.len, self.vote.ballot.is_reversed, &mut bases);
+        bases
     }
 }
 
@@ -214,47 +218,41 @@ fn polished_from_both_ends(mut bases: Vec<u8>, [from, to]: [usize; 2], reads: &[
 
 /// Appends the bases from the first of the `firm` cuts to the last. The reads are in the order of their first cuts.
 fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
-    let (mut waiting, mut passing) = (reads.iter().peekable(), Vec::<&Placed>::new());
-    let (mut voting, mut text, mut ranges, mut at) = (Vec::new(), Vec::new(), Vec::new(), 0);
+    let (mut waiting, mut passing) = (reads.iter().peekable(), Vec::<(&Placed, Vec<u8>)>::new());
+    let mut at = 0;
     while at + 1 < firm.len() {
         let from = firm[at];
-        passing.extend(std::iter::from_fn(|| waiting.next_if(|read| read.first <= from)));
-        passing.retain(|read| read.passed().end > from + 1);
-        let reach = passing.iter().map(|read| read.passed().end).max().unwrap_or(0);
+        while let Some(read) = waiting.next_if(|read| read.first <= from) {
+            passing.insert(passing.partition_point(|it| it.0.noise <= read.noise), (read, read.unpacked()));
+        }
+        passing.retain(|(read, _)| read.passed().end > from + 1);
+        let reach = passing.iter().map(|(read, _)| read.passed().end).max().unwrap_or(0);
         let mut onward = (at + 1..firm.len()).take_while(|&next| firm[next] < reach);
-        let Some(next) = onward.find(|&next| passing.iter().any(|read| read.between(from, firm[next]).is_some()))
+        let Some(next) = onward.find(|&next| passing.iter().any(|(read, _)| read.between(from, firm[next]).is_some()))
         else {
             pieces.push(Piece::default());
             at += 1;
             continue;
         };
         let piece = pieces.last_mut().expect("there is a first");
-        voting.clear();
-        voting.extend(passing.iter().filter_map(|&read| Some((read, read.between(from, firm[next])?))));
-        voting.sort_by_key(|it| it.0.noise);
-        // An odd number cannot tie.
+        let mut voting = Vec::with_capacity(passing.len());
+        voting.extend(passing.iter().filter_map(|(read, bases)| Some(&bases[read.between(from, firm[next])?])));
+        // An odd number cannot tie, and the noisiest are the last.
         voting.truncate(MOST_VOTES.min(voting.len() - 1 + voting.len() % 2));
-        text.clear();
-        ranges.clear();
-        for (read, range) in &voting {
-            ranges.push(text.len()..text.len() + range.len());
-            read.unpack(range.clone(), &mut text);
-        }
         let earlier = piece.bases.len();
-        let spellings = Vec::from_iter(ranges.iter().map(|range| &text[range.clone()]));
-        consensus(&spellings, &mut piece.bases);
+        consensus(&voting, &mut piece.bases);
         if voting.len() < ENOUGH_VOTES && piece.bases.len() - earlier > LONG_STRETCH {
             let draft = piece.bases.split_off(earlier);
             piece.bases.extend(polished_from_both_ends(draft, [from, firm[next]], reads));
         }
-        if let Some((allele, reads)) = other_allele(&spellings, &piece.bases[earlier..]) {
+        if let Some((allele, reads)) = other_allele(&voting, &piece.bases[earlier..]) {
             piece.variants.push((earlier..piece.bases.len(), allele.to_vec(), reads));
         }
         if voting.len() < FEWEST_VOTES as usize {
             let joined = piece.doubtful.pop_if(|last| last.end == earlier);
             piece.doubtful.push(joined.map_or(earlier, |it| it.start)..piece.bases.len());
         }
-        let depth: u64 = passing.iter().map(|read| u64::from(read.vote.weight)).sum();
+        let depth: u64 = passing.iter().map(|(read, _)| u64::from(read.vote.weight)).sum();
         piece.read_bases += depth * (piece.bases.len() - earlier) as u64;
         at = next;
     }

@@ -4,7 +4,8 @@ use fastrand::Rng;
 
 use super::consensus::consensus;
 use super::deep::thinned_by_counts;
-use super::seeds::{Counted, Seed, seeds};
+use super::seeds::{Counted, Seed, all_seeds, seed_of, seeds};
+use super::tokens::{common_prefix, common_suffix};
 use super::{Bases, Cut, Cutter, Depth, Match, Read, Token, Vertex, flipped};
 use crate::long_reads::reverse_complement;
 
@@ -66,6 +67,20 @@ fn a_miscounted_run_changes_no_token_and_a_wrong_base_changes_a_few() {
     assert_eq!(tokens(&[0, 0, 1, 2, 1, 2, 1, 2, 1, 2, 3]), right);
     let changed = tokens(&[0, 3, 0, 1, 2, 1, 2, 1, 2, 3]).iter().filter(|it| !right.contains(it)).count();
     assert!((1..5).contains(&changed), "{changed}");
+}
+
+#[test]
+fn seeds_and_common_ends_are_those_that_single_tokens_give() {
+    let mut rng = Rng::with_seed(5);
+    for len in (0..400).map(|it| it / 8) {
+        let (one, seed_len) = (Vec::from_iter((0..len).map(|_| Token(rng.u32(..8)))), rng.usize(1..13));
+        assert!(all_seeds(&one, seed_len).eq(one.windows(seed_len).enumerate().map(|(at, run)| seed_of(run, at))));
+        let other = Vec::from_iter(one.iter().map(|it| Token(it.0 ^ rng.u32(..2) << 1 ^ u32::from(rng.u8(..30) == 0))));
+        let (head, tail) = other.split_at(rng.usize(..=len));
+        let is_same = |two: &(&Token, &Token)| two.0.id() == two.1.id();
+        assert_eq!(common_prefix(&one, head), one.iter().zip(head).take_while(is_same).count());
+        assert_eq!(common_suffix(&one, tail), one.iter().rev().zip(tail.iter().rev()).take_while(is_same).count());
+    }
 }
 
 #[test]

@@ -83,6 +83,41 @@ pub fn span(tokens: &[Token]) -> u32 {
     tokens.iter().map(|token| token.span()).sum()
 }
 
+/// So many tokens are compared at once.
+const LANES: usize = 8;
+
+/// A bit for each place at which the two differ.
+#[inline(always)]
+fn differing((one, other): (&[Token; LANES], &[Token; LANES])) -> u8 {
+    (0..LANES).fold(0, |bits, at| bits | u8::from(one[at].id() != other[at].id()) << at)
+}
+
+/// The number of tokens with which both begin.
+#[inline(always)]
+pub(super) fn common_prefix(one: &[Token], other: &[Token]) -> usize {
+    let mut len = 0;
+    for bits in one.as_chunks().0.iter().zip(other.as_chunks().0).map(differing) {
+        if bits != 0 {
+            return len + bits.trailing_zeros() as usize;
+        }
+        len += LANES;
+    }
+    len + one[len..].iter().zip(&other[len..]).take_while(|(a, b)| a.id() == b.id()).count()
+}
+
+/// The number of tokens with which both end.
+#[inline(always)]
+pub(super) fn common_suffix(one: &[Token], other: &[Token]) -> usize {
+    let mut len = 0;
+    for bits in one.as_rchunks().1.iter().rev().zip(other.as_rchunks().1.iter().rev()).map(differing) {
+        if bits != 0 {
+            return len + bits.leading_zeros() as usize;
+        }
+        len += LANES;
+    }
+    len + one.iter().rev().zip(other.iter().rev()).skip(len).take_while(|(a, b)| a.id() == b.id()).count()
+}
+
 /// Whether some tokens lie in a tandem array.
 pub(super) fn is_periodic(tokens: &[Token]) -> bool {
     let mut ids = Vec::from_iter(tokens.iter().map(|it| it.id()));
@@ -140,7 +175,8 @@ impl Cutter {
         let (words, len) = compressed.bases();
         forward.resize(32 * (words.len() - 1), 0);
         for (two, kmers) in words.windows(2).zip(forward.as_chunks_mut::<32>().0) {
-            let halves = [two[0] as u32, (two[0] >> 32) as u32, two[1] as u32];
+            // Otherwise the compiler takes many words at once, and scatters their k-mers.
+            let halves = std::hint::black_box([two[0] as u32, (two[0] >> 32) as u32, two[1] as u32]);
             for (two, kmers) in halves.windows(2).zip(kmers.as_chunks_mut::<K>().0) {
                 *kmers = std::array::from_fn(|at| two[0] >> (2 * at) | two[1] << 1 << (31 - 2 * at));
             }

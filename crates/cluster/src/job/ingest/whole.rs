@@ -43,6 +43,7 @@ impl WholeReader<'_> {
             self.note_progress();
             self.team.check().map_err(|cause| called_off.set(cause)).is_ok()
         };
+        let threads = self.team.foreign_threads(threads);
         let read = source.declared.files().for_each_batch(source.declared.batch_size, threads, on_rereading, take);
         match read {
             Ok(_) | Err(ReadError::Enough) => Ok(()),
