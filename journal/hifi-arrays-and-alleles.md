@@ -1,0 +1,76 @@
+# HiFi alone: arrays of equal units, lone alleles, and the first misjoins counted at 16 Gb
+
+[The last entry](hifi-right-contigs.md) left three wrong answers open. Each figure is one run of the reference, on a machine with two to four times as many tasks as cores.
+
+## Arrays of equal units
+
+The sample has 63 chromosomes, each with one array between flanks of 110 kb. Units have 340 to 25,000 bases, and arrays 30 to 400 kb. They differ in no base, in one of 50,000 or in one of 5,000, and a half of the kinds lie on two chromosomes.
+The reads are the yardstick's, with errors that recur. A cell has the long misjoins and the cuts for each Mb. The rules were tuned on it.
+
+| Rules | 15x | 25x |
+|---|---|---|
+| `7ac1799a` | 17, 33 | 15, 69 |
+| No thin seed amid a repeat; no overlap that repeats exactly, or is short within an array, or has only seeds of over three copies; a short circle leaves no way through | 3, 8.7 | 5, 8.4 |
+| The same, but overlaps by such seeds stay unless the read is periodic, and thin seeds still serve correction | 5, 7.3 | 12, 6.9 |
+| After cleaning, reads go that have only such overlaps on one side, unless their whole path is as deep | 4, 7.4 | 7, 5.7 |
+| An overlap is blind if either read shows a unit and a half around it | **1, 5.4** | **2, 4.8** |
+
+Reading the true places of a contig's members showed four causes, where one had been guessed:
+
+- **Errors recur by chance.** In an array of 100 units, some five reads share each one. Such a seed has under half of the depth, so it is no longer used for overlaps where its neighbours are repeats. This alone took nine tenths of the wrong bases away.
+- **An array of long units was taken for an organelle,** and the stretch that it shared with the genome stayed, as it must for an insertion of a plastid. The chromosome then had one unit.
+- **Cleaning leaves one way** through any tangle. That is right only where the overlaps on it have a seed of one copy.
+- **A short overlap shows no period** by itself. So a blind overlap also removes all lesser ones of its end.
+
+The second row broke a plastid at eight times the genome's depth into pieces, and would have done so to any symbiont. So copies are judged only after the circles are taken, and against the path's own depth.
+Dropping thin seeds in correction too put six wrong bases into the satellites of 900 kb of `plant` that had none.
+
+**The price.** The auNGA of 30 Mb of `cereal` at 15x fell by 0.6%, that of 17 Mb of *A. lyrata* by 2.8%, and that of the arrays by 2% and 8%. An untuned `cereal` of 5 Mb at 15x got one more break, and lost 15%. At 25x, 54 Mb of `cereal` lost 0.1%.
+*A. lyrata* at 15x had 2 long misjoins before, and 1 to 3 with the rules that were tried. It has 3 now.
+
+**Open.** Two or three equal units that are each longer than a read can still lose one, since their depth cannot be told from chance. An error that a fifth of the reads have in each of ten units is as deep as a true variant.
+
+## Lone alleles
+
+Six Mb at 30x had 104 variants, one in 50 kb. One allele was in no file for 35 of them.
+
+| Rule | Lost, of 93 that change a token | Of 11 that do not | Alternates of 30 Mb of inbred `cereal` |
+|---|---|---|---|
+| A removed path needs 40% of the usual support | 27 | 8 | 0.8 Mb |
+| 25% | 3 | 7 | |
+| Any support | 0 | 6 | |
+| 25%, and a second spelling with half as many reads as the consensus is written with 64 bases on each side | 0 | 6 or fewer | 3.5 Mb |
+
+The usual support is that of both haplotypes, and a read's is the least along it, so 40% was far too near to a true allele's. Errors that a fifth of the reads have are now alternates again, which is the price of keeping the data.
+
+The last row's count of hidden variants was not taken from that run. A made-up sample of 150 variants at 20x for each haplotype took its place. With half as many reads a test lost an allele by chance, so the line is now a third. That lost 8 of 300 alleles.
+Two were a bug: when AAC and ACC tied, the median of each run gave AACC, which no read has. Of the 6 that are left, 4 change a token and 2 do not. They were not traced.
+
+## Two subgenomes
+
+Inbred tetraploids of `cereal` at 0.5% and 1% were written 1.01 and 1.00 times, and 99.6% covered: their own transposons keep the runs under the line. Only a pair without such differences is purged.
+Its reads are, letter for letter, those of a diploid with that heterozygosity, of which one haplotype is wanted. No rule can serve both. The second copy is in the alternates, and the warning asks for the size. That was left as it is.
+
+## Misjoins at 16 Gb
+
+`thresh simulate --place-contigs` was first used on `cereal` at 25x (seed 27032), assembled by `1bb7e2c1`, which is before all of the above. The NGA50 was 21.6 Mb, and 99.77% was covered. Its 330 misjoins had this much on their shorter side:
+
+| | Under 30 kb | Under 300 kb | More |
+|---|---|---|---|
+| To another place | 224 | 89 | 0 |
+| A shift of under 6 Mb | 6 | 5 | 6 |
+
+Most look like one stray read at a dead end, joined through a young transposon, or like a change of copy within a duplication. The rule on overlaps by repeats aims at the first kind. A sample of 24 Mb with as many young transposons as could be had showed neither, before or after.
+
+## Time
+
+| Change | Gain by itself |
+|---|---|
+| Runs are compressed 32 bases at a time by `pext`, and only the cuts are traced back | The cutter went from about 3.7 to 1.7 ns a base, with the same tokens. It had been 24% of the job |
+| A third as many candidates for minimizers | None, and 17% fewer tokens. It was not kept |
+| Tokens are compared eight at a time, seeds are hashed from prefixes, and a voter is unpacked once | Not measured apart |
+| The graph is numbered by independent accesses, without sorting all arcs | 13.3 to 8.5 s for 5.9 million reads |
+| Cleaning visits only the forks and the ends | See below |
+| The copies of the tokens travel during the next stage | They took 5, 5 and 10 s on 64 hosts. Not measured since |
+
+The contigs are now saved before Hi-C orders them, since one false alarm had repeated 55 s of layout and consensus.
