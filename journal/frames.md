@@ -55,3 +55,39 @@ Three runs of `fe7941f1` on 32 cores. The earlier version was not run beside it.
 
 One node of eight threads, which has no supersteps, gains hardly more than eight nodes. So the decoders probably slow each other, in the cache that they share. That was not measured, and separate hosts would show it.
 Of the 8 s that 16,000 files add, 2 are in ingest. The rest has not been profiled since.
+
+## The second look
+
+`bench/way-in files bzip2` ran three times on 32 quiet cores, in turn with `7ac1799a` and `341b2331`. **Both aims are still missed.** The changes were not timed one by one.
+
+| | Before | After | Aim |
+|---|---|---|---|
+| Seconds from two files, on 6 threads | 1.09, 1.15, 1.05 | 1.03, 1.00, 1.13 | |
+| From 16,000 | 7.2, 6.8, 7.6 | 4.7, 4.4, 4.7, which is 4.2 to 4.6 times as long | Twice |
+| The same on 32 threads, where two take 0.7 to 0.9 | 7.7, 6.8, 7.3 | 4.2, 4.1, 4.7 | |
+| Ingest of the bzip2 pair on one node | 11.4, 11.3, 11.5 | 11.3, 11.5, 11.8 | |
+| Times as fast on eight | 5.2, 2.8, 2.0 | 5.7, 2.4, 3.1 | 6 |
+| CPU seconds of those eight | 13.6, 18.4, 22.5 | 13.9, 21.0, 16.5 | |
+| Eight copies of `bzip2 -d`, over one, just after | 7.4, 6.2, 4.2 | 6.7, 4.6, 4.7 | |
+
+**bzip2.** The library spends 73% of all time in its output loop, which chases one chain of pointers through 3.6 MB for each block. The CPU time of eight nodes swung from 14 s to 22 within minutes, and `bzip2 -d` swung with it.
+So the shared cache probably sets the ratio, which separate hosts would not share. They have not been tried. Eight nodes were busy for only 49 to 87% of their time, since each superstep waits for whichever decoder is slowed most.
+Slices of frames now have the largest unit from the start, which was to even that out. Its gain is within the noise. The crate `lbzip2` was not tried, since the versions that I read skip a block's CRC.
+
+**Many files.** Each file was opened about 15 times, by a guarded walk of some 35 calls, and half of all CPU time was the kernel's.
+
+- A thread now remembers the last folder that it has walked to, and walks only the last name if the system still reaches that inode.
+- A look for BAM or for a long window reads the head alone, and no longer parses it.
+- The looks at links and at state folders go by folder. Stamps are doubted only if there is a job to resume, and a record is parsed once.
+
+What is left has no single cause. These are the seconds that 16,000 files add, from a profile of a build with assertions on a busy machine:
+
+| Where | Seconds |
+|---|---|
+| The command opens each file seven times: for its window, its kind, its mate, its stamp, its ends and its first records | 1.2 |
+| The list of inputs travels as JSON: three times in `launch.json`, then in each node's record and manifest, and again at the end | 1.0 |
+| Every node takes the stamp of every file, before and after the reading | 0.6 |
+| Reading 8,000 lanes, and the close look for shared reads | 0.9 |
+| Describing 8,000 lanes' inserts, and listing them in the results | 0.6 |
+
+Twice would leave 1 s for all of that. It would take one open for all looks, a list that is written once, and stamps by the readers alone. More threads do not help.

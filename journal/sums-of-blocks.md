@@ -37,3 +37,18 @@ Two tests then showed that a table which is moved or replaced during the merge n
 The aim was 10,000. What was left is seven guarded walks for each table, through a path of four folders, and does not grow with the tables. A walk asked twice for the status of each name. Asking once leaves **9,465**, and 10,388 through five folders.
 
 **Not done.** A merge still searches each input for both ends of each range, in about 20 small reads. The sums could give those places at once.
+
+## One gene, on a quiet machine
+
+`bench/way-in lookups` ran once at `341b2331`, on a genome of 100 Mb at 8x. The times are those of the whole command. The served table had 400 MB of memory, and the rest was spilled. All files were in the system's memory, so a real disk adds its own time.
+
+| Lookup | Times | Typical | Slowest 1% | Read |
+|---|---|---|---|---|
+| `dump --seqs`, 3 kb, in a table of 946 MB | 200 | 32 ms | 40 ms | 53 MB |
+| `query`, one k-mer | 200 | 16 ms | 20 ms | 0.1 MB |
+| `query`, 3 kb | 100 | 39 ms | 49 ms | 28 MB |
+| `query`, 1 Mb | 1 | 2.2 s | | 5.0 GB |
+
+The first three read only their blocks or partitions, and were left as they are. The last reads nearly the whole table for each batch of 131,072 k-mers.
+So once a batch has taken half a second, the next are eight times as large. That did not happen in this run, whose batches took 0.27 s. Lowering that bound would send a table in memory down the same way, one batch at a time.
+With a genome of 40 Mb on two busy cores, batches did take that long. In single runs, 1 Mb then read 1.1 GB for 3.5, and 3 Mb read 2.2 GB for 10.9.
