@@ -51,6 +51,9 @@ Both rows have 150 seeds, and the connections that are made ahead, with which 83
 | Before | 5 | 7.6 s | 11.8, 12.4, 17.3 |
 | After | 0 | 7.3 s | 11.1, 11.7, 12.2 |
 
+In that seed, and later in seed 297 of `a_host_that_is_lossy_from_the_start_is_left_out`, a link to the lossy host was also given up. It passed the check, so the same team began another epoch.
+A complaint is now believed if it concerns only the node that has the greatest debt, and whose host delays heartbeats. The epoch has to be paid for in any case.
+
 ### Seed 81000057
 
 `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds` allows 67 s for this seed, in which a link of 20 Mbit/s holds up a client. The job needs about 60, and there the script's wait for any event gave up.

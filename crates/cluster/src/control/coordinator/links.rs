@@ -8,7 +8,8 @@
 //!
 //! If every check passes, the same team tries again with a longer time-out, since the machines may only be overloaded.
 //! A complaint that keeps coming back is then believed without proof. So is one that only concerns the node that was lost
-//! last, and has been taken back: a thin link passes a check once its queue has drained.
+//! last, and has been taken back: a thin link passes a check once its queue has drained. And so is one that only concerns a
+//! node whose host holds the team up and delays heartbeats: a lossy link passes most checks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,7 +92,14 @@ impl Links {
         self.checked.1 = self.checked.1.or((ordered == self.checked.0).then_some(now));
     }
 
-    pub fn watch(&mut self, roster: &Roster, liveness: &Liveness, quarantine: &Quarantine) -> Vec<Order> {
+    /// The `debtor` is the member to which the team is losing the most time, if it is losing any.
+    pub fn watch(
+        &mut self,
+        roster: &Roster,
+        liveness: &Liveness,
+        quarantine: &Quarantine,
+        debtor: Option<usize>,
+    ) -> Vec<Order> {
         let (now, limit) = (roster.now, liveness.check_limit());
         // The links of a member that keeps falling silent would be checked anew for ever, whichever end complains.
         let lately = self.complained.unwrap_or(now).saturating_sub(roster.manifest().view.link_timeout);
@@ -122,7 +130,7 @@ impl Links {
                 in_team.into_iter().chain(accusations(roster)).chain(links_of_suspects(roster)).collect()
             }
             (Some(_), (_, Some(answered))) if are_ends_alive(answered) => {
-                return self.judge(roster, quarantine, in_team);
+                return self.judge(roster, quarantine, debtor, in_team);
             }
             _ => return Vec::new(),
         };
@@ -132,7 +140,13 @@ impl Links {
     }
 
     /// Answers the complaints of a team in which these links have been found broken.
-    fn judge(&mut self, roster: &Roster, quarantine: &Quarantine, mut guilty: BTreeSet<Link>) -> Vec<Order> {
+    fn judge(
+        &mut self,
+        roster: &Roster,
+        quarantine: &Quarantine,
+        debtor: Option<usize>,
+        mut guilty: BTreeSet<Link>,
+    ) -> Vec<Order> {
         let (own, others): (BTreeSet<Link>, _) = accusations(roster).partition(|(a, b)| a == b);
         let view = &roster.manifest().view;
         if guilty.is_empty() {
@@ -148,7 +162,10 @@ impl Links {
             let explains_all = |node: &usize| {
                 own.is_empty() && !others.is_empty() && others.iter().all(|(a, b)| node == a || node == b)
             };
-            guilty.extend(last_lost.filter(|it| explains_all(it) && !view.suppliers.contains(it)).map(|it| (it, it)));
+            let lossy = debtor.filter(|&it| roster.delays_heartbeats(it) && self.can_do_without(roster, &[it]));
+            let believed =
+                last_lost.into_iter().chain(lossy).find(|it| explains_all(it) && !view.suppliers.contains(it));
+            guilty.extend(believed.map(|it| (it, it)));
         }
         // The likelier end is one that has also failed by itself, or else a host whose other links have been complained of too.
         let mut doubts = BTreeMap::<_, usize>::new();

@@ -227,7 +227,8 @@ impl Coordinator {
         self.settle_reads();
         let (roster, stays) = (&self.roster, |node| !self.roster.followers[&node].report.is_leaving);
         self.does_team_copy = roster.is_whole() && !roster.redundancy_of_team().is_short_of(roster.redundancy(stays));
-        let orders = self.links.watch(&self.roster, &self.liveness, &self.quarantine);
+        let debtor = self.holdups.debtor().filter(|&(_, debt)| debt > 0.0).map(|(node, _)| node);
+        let orders = self.links.watch(&self.roster, &self.liveness, &self.quarantine, debtor);
         self.carry_out(orders);
         let orders = self.deadline.watch(&self.roster, &self.quarantine, passed);
         self.carry_out(orders);
