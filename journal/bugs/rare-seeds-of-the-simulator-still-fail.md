@@ -54,6 +54,12 @@ Both rows have 150 seeds, and the connections that are made ahead, with which 83
 In that seed, and later in seed 297 of `a_host_that_is_lossy_from_the_start_is_left_out`, a link to the lossy host was also given up. It passed the check, so the same team began another epoch.
 A complaint is now believed if it concerns only the node that has the greatest debt, and whose host delays heartbeats. The epoch has to be paid for in any case.
 
+### Seed 700402
+
+This pinned seed took 65 s, for 60, after a change of timing. One of two nodes on a host was lossy, and both ran up the host's debt. The sound one reached the limit a moment sooner, and was left out alone.
+A node now goes with its neighbour from three quarters of that debt. The seed had come to pass again by another change of timing, so it does not show this fix.
+The host had also crawled for 30 s without any debt. That was not traced, and may be [the known cause](lossy-host-that-moves-most-data-stays-long.md).
+
 ### Seed 81000057
 
 `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds` allows 67 s for this seed, in which a link of 20 Mbit/s holds up a client. The job needs about 60, and there the script's wait for any event gave up.

@@ -28,6 +28,8 @@ const TOLERATED: f32 = 1.0 / 3.0;
 const DOUBTED_FROM: f32 = 0.25;
 /// Nor does it once the host delays heartbeats, and has been waited for without a break for so many times that cost.
 const DOUBTED_FROM_LAG: f32 = 2.0;
+/// The other nodes of a sick host go with the worst if their debts are this part of that cost. They would soon cost another epoch.
+const LEFT_OUT_TOGETHER_FROM: f32 = 0.75;
 
 /// All times here are in seconds.
 #[derive(Default)]
@@ -151,7 +153,8 @@ impl Holdups {
             }
         }
         let (host, mut sick, mut orders) = (worst.map(|it| roster.host_of(it.0)), BTreeMap::new(), Vec::new());
-        for (&node, account) in self.accounts.iter_mut().filter(|(_, account)| account.debt > cost.as_secs_f32()) {
+        let least_debt = LEFT_OUT_TOGETHER_FROM * cost.as_secs_f32();
+        for (&node, account) in self.accounts.iter_mut().filter(|(_, account)| account.debt > least_debt) {
             let Some(complaint) = host.filter(|&it| it == roster.host_of(node)).map(|it| account.complaint(it)) else {
                 continue;
             };
