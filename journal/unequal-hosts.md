@@ -104,3 +104,4 @@ These are `plant` at 60 Mb in 16 gzip files, on a machine of 32 cores. The last 
 **What is left.** A small first host takes 2.5 s to publish, for 1.0. Of its 0.3 s of CPU time, 0.11 go into writing 177 MB, 0.07 into reading them back, and 0.05 into decrypting and unpacking them.
 That is 6% of the job, and the results must arrive on that host. Where all hosts share OUT, as under Slurm, they write and check their own ranges.
 Among three large hosts and five small ones, eight lanes go to the large as 3, 3 and 2, and the small wait. Slices would take as long by the estimate that decides this.
+With all reads on one host, ingest took 9.0 s for 5.3. That host lends the slices of a superstep before any are read, so the others wait while it sends. Lending the next ones meanwhile was not tried.
