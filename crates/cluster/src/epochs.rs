@@ -17,7 +17,6 @@ use tokio::time::timeout;
 
 use crate::control::manifest::ManifestFile;
 use crate::control::progress::{Progress, Reporter};
-use crate::early_links::EarlyLinks;
 use crate::job::node_context::NodeContext;
 use crate::job::{self, Cache, EpochContext};
 use crate::protocol::Purpose;
@@ -75,7 +74,6 @@ pub(crate) struct Epochs {
     pub node_context: Arc<NodeContext>,
     pub link_readers: Option<Handle>,
     pub pending_links: Arc<PendingLinks>,
-    pub early_links: EarlyLinks,
     pub progress: Arc<Progress>,
     pub manifest: Arc<ManifestFile>,
 }
@@ -96,7 +94,6 @@ impl Epochs {
         // The program of one epoch hands its cache to that of the next.
         let mut cache: BoxFuture<Cache> = async { Cache::default() }.boxed();
         let mut epoch = 0;
-        tokio::select! { biased; _ = job_updates.wait_for(|it| it.view.epoch > 0) => {}, () = self.early_links.make() => {} }
         loop {
             let Ok(job_update) = job_updates.wait_for(|it| it.view.epoch > epoch).await.map(|it| it.clone()) else {
                 return std::future::pending().await;
@@ -108,7 +105,6 @@ impl Epochs {
                 let superseded = async { drop(job_updates.wait_for(|it| it.view.epoch > epoch).await) };
                 tokio::select! { biased; () = superseded => {}, () = self.take_part(job_update, &mut cache) => {} }
             }
-            self.early_links.close_the_rest();
         }
     }
 
@@ -157,10 +153,7 @@ impl Epochs {
             let linked = async {
                 if node > config.node {
                     let purpose = Purpose::Link { job: job_update.job, epoch, from: config.node };
-                    return match self.early_links.take(node, purpose).await {
-                        Some(link) => Ok(link),
-                        None => self.node_context.rpc.connect(node, purpose).await.map_err(|it| it.to_string()),
-                    };
+                    return self.node_context.rpc.connect(node, purpose).await.map_err(|it| it.to_string());
                 }
                 let (waiter, link) = oneshot::channel();
                 self.pending_links.meet(job_update.job, epoch, node, Pending::Awaited(waiter));
@@ -174,7 +167,6 @@ impl Epochs {
         for linked in join_all(grid.peers(rank).into_iter().map(|peer| link(members[peer]))).await {
             linked.map_or_else(|failure| failures.push(failure), |link| links.push(link));
         }
-        self.early_links.close_the_rest();
         if let Some((node, cause)) = failures.first() {
             let cause = format!("no link to node {node}: {cause}");
             return Err((State::Broken { accused: failures.iter().map(|&(node, _)| node).collect(), cause }, links));

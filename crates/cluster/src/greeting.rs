@@ -81,7 +81,7 @@ impl Greeting {
     ) -> io::Result<Stream> {
         let (address, meant) = (&peers[node], Digests { place: (node, peers.len()), ..self.digests });
         let mut stream = network.dial(address).await?;
-        self.state(&mut stream, meant.place, purpose).await?;
+        send(&mut stream, &(version(), purpose, meant)).await?;
         let answer = receive(&mut stream, LARGEST_GREETING).await?;
         // Other versions have only this much in common with ours.
         let (theirs, ours): (String, _) = (decode(&answer)?, version());
@@ -98,19 +98,6 @@ impl Greeting {
         let difference = self.difference_from(&terms).unwrap_or_else(other_node);
         let difference = format!("this command does not fit the job at {address}: {difference}");
         Err(io::Error::new(ErrorKind::ConnectionRefused, Stranger { difference, has_ended }))
-    }
-
-    /// Does the same for a connection whose purpose is [stated](Self::state) later. Its error does not say what differs.
-    pub async fn connect_ahead(&self, network: &dyn Network, peers: &[String], node: usize) -> io::Result<Stream> {
-        let mut stream = network.dial(&peers[node]).await?;
-        let (theirs, found): (String, Digests) = decode(&receive(&mut stream, LARGEST_GREETING).await?)?;
-        let fits = theirs == version() && Digests { place: (node, peers.len()), ..self.digests }.fit(found);
-        fits.then_some(stream).ok_or_else(|| ErrorKind::ConnectionRefused.into())
-    }
-
-    /// Says what a connection is for, and for which node among how many.
-    pub async fn state(&self, stream: &mut Stream, place: (usize, usize), purpose: Purpose) -> io::Result<()> {
-        send(stream, &(version(), purpose, Digests { place, ..self.digests })).await
     }
 
     /// Answers the greeting that [`Self::connect`] sends, and returns what the connection is for, and whether it is a client's.

@@ -29,7 +29,6 @@ mod control;
 mod copier;
 mod cores;
 mod duplicates;
-mod early_links;
 mod epochs;
 mod greeting;
 mod job;

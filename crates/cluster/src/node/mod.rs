@@ -24,7 +24,6 @@ use crate::control::manifest::SavedJob;
 use crate::control::progress::Progress;
 use crate::control::raft::RaftNode;
 use crate::copier::Copier;
-use crate::early_links::EarlyLinks;
 use crate::epochs::{Epochs, PendingLinks};
 use crate::greeting::Greeting;
 use crate::job::context::{RunStats, StepLog};
@@ -218,7 +217,6 @@ impl Node {
             node_context: self.context.clone(),
             link_readers: self.platform.link_readers.clone(),
             pending_links: self.pending_links.clone(),
-            early_links: EarlyLinks::new(self.context.clone()),
             progress: self.follower.progress.clone(),
             manifest: self.follower.manifest.clone(),
         };
