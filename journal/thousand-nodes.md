@@ -103,16 +103,20 @@ A node syncs ten times before it reads, and five times as its folder is cleared.
 
 | Change | Why |
 |---|---|
-| A node [connects to its likely peers](../crates/cluster/src/early_links.rs) as soon as it runs | The handshakes then use the cores that are idle. On 320 real hosts, connecting took 2.2 s after 3.1 s of election and gathering, nearly all of it idle. It has not run there since |
 | Small files are deleted without further threads | The launcher started about ten for each folder. On 200 nodes its threads spent 1.6 s in mapping stacks, and 1.6 s in syncs |
 | A node no longer lists its job's folder in order to check that | That was a million names in all, under the lock that making a folder needs |
 
-With only the second of those, and under `perf`, 1,000 nodes took 23.3 and 22.3 s, and 8 took 4.8 and 4.7. Starting took 3.7 and 3.8 s, and ending 3.5 and 3.2. The largest node had 86 MiB.
+With only the first of those, and under `perf`, 1,000 nodes took 23.3 and 22.3 s, and 8 took 4.8 and 4.7. Starting took 3.7 and 3.8 s, and ending 3.5 and 3.2. The largest node had 86 MiB.
 
 | Not taken | Why not |
 |---|---|
+| A node connects to its likely peers as soon as it runs. That is `5a9ae913`, which was undone | See below |
 | One sync of the whole filesystem for all folders | It waits for the writes of every other user |
 | Fewer syncs for each folder | Each orders a step that a power cut must not undo, such as the manifests' going before the batches |
 | A shorter manifest. It has 270 KB at 1,000 nodes, mostly default values | All of them take about 2 CPU seconds to write and read |
+
+**Connecting ahead** would let the handshakes use the idle cores. On 320 real hosts, connecting took 2.2 s after 3.1 s of election and gathering, nearly all of it idle. It never ran there.
+Its connections also change every draw of the simulator, and two seeds that must pass then failed on that commit. Their causes seem older, and are not mended.
+In seed 27 of `links_that_the_job_itself_fills_cost_no_host`, a client takes 52 s and the sample 71, and the job misses its limit. Seed 42001982 with pairs [waits for a crawling disk](bugs/restart-waits-for-a-crawling-disk.md).
 
 **The 3.5 is out of reach of these two alone.** It needs 16.5 s, and the steps between them take 15.3. Those have 326 CPU seconds, where 8 nodes need 103 for the whole job. About a quarter is the kernel's sending, receiving and waking.

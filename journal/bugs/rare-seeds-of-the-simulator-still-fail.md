@@ -44,7 +44,7 @@ One of its 200 seeds from 83000000 failed, 83000042. Only one of the leader's li
 Whether the 27 s had this cause cannot be known, but there too the leader ran up no debt. Seed 82000100 of the test below left out the sound end of such a link.
 
 The heartbeats showed the sick end all along, since they came late from every other host. The links of an end that delays them now count four times.
-Both rows have 150 seeds, and the connections that are made ahead, with which 83000042 passes in either case.
+Both rows have 150 seeds. Their build [connected ahead](../thousand-nodes.md#starting-and-ending), which changes the draws, so that 83000042 passed in either case.
 
 | | A sound host is named | Left out after: mean | The three worst |
 |---|---|---|---|
