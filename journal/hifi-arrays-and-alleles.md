@@ -4,7 +4,7 @@
 
 ## Arrays of equal units
 
-The sample has 63 chromosomes, each with one array between flanks of 110 kb. Units have 340 to 25,000 bases, and arrays 30 to 400 kb. They differ in no base, in one of 50,000 or in one of 5,000, and a half of the kinds lie on two chromosomes.
+The sample has 63 chromosomes, each with one array between flanks of 110 kb. Units have 340 to 25,000 bases, and arrays 30 to 400 kb. They differ in no base, in one of 50,000 or in one of 5,000, and half of the kinds lie on two chromosomes.
 The reads are the yardstick's, with errors that recur. A cell has the long misjoins and the cuts for each Mb. The rules were tuned on it.
 
 | Rules | 15x | 25x |
@@ -25,7 +25,7 @@ Reading the true places of a contig's members showed four causes, where one had 
 The second row broke a plastid at eight times the genome's depth into pieces, and would have done so to any symbiont. So copies are judged only after the circles are taken, and against the path's own depth.
 Dropping thin seeds in correction too put six wrong bases into the satellites of 900 kb of `plant` that had none.
 
-**The price.** The auNGA of 30 Mb of `cereal` at 15x fell by 0.6%, that of 17 Mb of *A. lyrata* by 2.8%, and that of the arrays by 2% and 8%. An untuned `cereal` of 5 Mb at 15x got one more break, and lost 15%. At 25x, 54 Mb of `cereal` lost 0.1%.
+**The price.** The auNGA of 30 Mb of `cereal` at 15x fell by 0.6%, that of 17 Mb of *A. lyrata* by 2.8%, and that of the arrays by 2% and 8%. An untuned `cereal` of 5 Mb at 15x got one more break, and lost 15%. At 25x, 30 Mb of `cereal` lost 0.2%, and its cover fell from 99.99% to 99.72%.
 *A. lyrata* at 15x had 2 long misjoins before, and 1 to 3 with the rules that were tried. It has 3 now.
 
 **Open.** Two or three equal units that are each longer than a read can still lose one, since their depth cannot be told from chance. An error that a fifth of the reads have in each of ten units is as deep as a true variant.
@@ -39,11 +39,11 @@ Six Mb at 30x had 104 variants, one in 50 kb. One allele was in no file for 35 o
 | A removed path needs 40% of the usual support | 27 | 8 | 0.8 Mb |
 | 25% | 3 | 7 | |
 | Any support | 0 | 6 | |
-| 25%, and a second spelling with half as many reads as the consensus is written with 64 bases on each side | 0 | 6 or fewer | 3.5 Mb |
+| 25%, and a second spelling with a third as many reads as the consensus is written with 64 bases on each side | **3** | **0** | 3.6 Mb |
 
 The usual support is that of both haplotypes, and a read's is the least along it, so 40% was far too near to a true allele's. Errors that a fifth of the reads have are now alternates again, which is the price of keeping the data.
 
-The last row's count of hidden variants was not taken from that run. A made-up sample of 150 variants at 20x for each haplotype took its place. With half as many reads a test lost an allele by chance, so the line is now a third. That lost 8 of 300 alleles.
+Asking for half as many reads lost an allele by chance in the first test. A made-up sample of 150 variants at 20x for each haplotype then lost 8 of its 300 alleles.
 Two were a bug: when AAC and ACC tied, the median of each run gave AACC, which no read has. Of the 6 that are left, 4 change a token and 2 do not. They were not traced.
 
 ## Two subgenomes
@@ -62,6 +62,20 @@ Its reads are, letter for letter, those of a diploid with that heterozygosity, o
 
 Most look like one stray read at a dead end, joined through a young transposon, or like a change of copy within a duplication. The rule on overlaps by repeats aims at the first kind. A sample of 24 Mb with as many young transposons as could be had showed neither, before or after.
 
+## The untuned samples
+
+They were made, and hifiasm was started on them, before any rule was changed. thresh first met them once the rules were final. [The benchmarks](../docs/benchmarks.md#hifi-reads-alone) have the table.
+
+| Sample | Genome | Reads |
+|---|---|---|
+| `cereal` | Seed 7791, and 7792 with `--heterozygosity 0.01` | Its own |
+| *A. arenosa* | The first 6 Mb of CM047418.1, in three pieces between gaps. For 1%, random variants of which a tenth are short indels | The yardstick's, with errors that recur |
+| PBSIM | The same | Version 1.0.3, with the lengths and qualities of `cereal`'s reads and `--difference-ratio 6:21:73`. Its errors do not prefer runs |
+| Young repeats | The yardstick's harder genome, of age 0.01 and seed 7793 | The yardstick's, with errors that recur |
+
+The yardstick's judge takes a heterozygous deletion for a misjoin, since the genome has the bases of both haplotypes. It was changed to allow a shift that such bases explain, for both assemblers. Short stray blocks remain, and lower the auNGA of both on the heterozygous samples.
+So the ratios of 2.6 and 3.6 there say more about the judge and about which haplotype was written than about contiguity. `7ac1799a` had the same auNGA on every sample but `cereal` at 15x, where it had 1.65 Mb.
+
 ## Time
 
 | Change | Gain by itself |
@@ -70,7 +84,12 @@ Most look like one stray read at a dead end, joined through a young transposon, 
 | A third as many candidates for minimizers | None, and 17% fewer tokens. It was not kept |
 | Tokens are compared eight at a time, seeds are hashed from prefixes, and a voter is unpacked once | Not measured apart |
 | The graph is numbered by independent accesses, without sorting all arcs | 13.3 to 8.5 s for 5.9 million reads |
-| Cleaning visits only the forks and the ends | See below |
+| Cleaning visits only the forks, and the ends that may be tips | With the last row, laying out that graph took 12.0 and 12.6 processor seconds, for 20.1 and 18.9. The drafts had the same sum of squared lengths |
 | The copies of the tokens travel during the next stage | They took 5, 5 and 10 s on 64 hosts. Not measured since |
+
+The whole job took 0.79 to 1.0 times the processor time of `7ac1799a` on the untuned samples, though only that build had link-time optimization. On the real genome that is 1/70 to 1/84 of hifiasm's, where 1/100 is wanted.
+What is left is spread thinly: 16% in the cutter, 17% in comparing tokens, 7% in the kernel, about 7% in sorts, 4% in allocation, and no other function has 2%. The next gain needs fewer comparisons, such as none in the second round for a read that the first has settled.
+
+The graph is still on one node, and whether it fits is still known only after the overlaps.
 
 The contigs are now saved before Hi-C orders them, since one false alarm had repeated 55 s of layout and consensus.

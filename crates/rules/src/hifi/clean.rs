@@ -123,8 +123,13 @@ impl Graph {
     /// Removes the tips that have a rival with no far shorter overlap, the lightest first. Says whether there were any.
     fn remove_tips(&mut self) -> bool {
         let tip = |graph: &Self, start| Vec::from_iter(graph.walk(start).take(TIP_READS + 1));
+        // No path gains a fork, so one that has none nearby never becomes a tip.
+        let may_be_tip = |graph: &Self, start| {
+            let (steps, last) = graph.walk(start).take(TIP_READS + 1).enumerate().last().expect("it has its start");
+            steps < TIP_READS && !graph.arcs(last).is_empty()
+        };
         let mut starts =
-            Vec::from_iter(self.sources().into_iter().map(|start| (self.weight(&tip(self, start)), start)));
+            Vec::from_iter(self.sources(may_be_tip).into_iter().map(|start| (self.weight(&tip(self, start)), start)));
         starts.sort_unstable();
         let mut has_changed = false;
         for (_, start) in starts {

@@ -182,9 +182,9 @@ impl Graph {
         self.ends = self.vertices().filter(|&it| self.is_end(it)).collect();
     }
 
-    /// The vertices that have arcs, and that none leads to.
-    pub(super) fn sources(&mut self) -> Vec<Vertex> {
-        self.ends = self.ends.iter().copied().filter(|&it| self.is_end(it)).collect();
+    /// The vertices that have arcs, that none leads to, and that pass a test. One that fails it is not tried again.
+    pub(super) fn sources(&mut self, is_wanted: impl Fn(&Self, Vertex) -> bool) -> Vec<Vertex> {
+        self.ends = self.ends.iter().copied().filter(|&it| self.is_end(it) && is_wanted(self, it.flipped())).collect();
         self.ends.iter().map(|end| end.flipped()).collect()
     }
 
