@@ -76,6 +76,10 @@ They were made, and hifiasm was started on them, before any rule was changed. th
 The yardstick's judge takes a heterozygous deletion for a misjoin, since the genome has the bases of both haplotypes. It was changed to allow a shift that such bases explain, for both assemblers. Short stray blocks remain, and lower the auNGA of both on the heterozygous samples.
 So the ratios of 2.6 and 3.6 there say more about the judge and about which haplotype was written than about contiguity. `7ac1799a` had the same auNGA on every sample but `cereal` at 15x, where it had 1.65 Mb.
 
+## Nanopore reads at 1%
+
+No rule was tried for them. 3 Mb of `cereal` at 30x were not refused, and drew the warning on noisy reads. They gave 25 contigs that cover 91%, with 1,282 cuts for each Mb. `7ac1799a` gave 30, 91% and 1,590.
+
 ## Time
 
 | Change | Gain by itself |

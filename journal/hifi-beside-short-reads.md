@@ -32,7 +32,7 @@ The short reads could still polish the contigs between 6x and 16x. That would gi
 ## Under faults
 
 Of 300 further seeds of the simulator, all passed with HiFi alone, and all but 9138 beside pairs. That one ends in about four runs of ten with "only programs block".
-One node reads its two small, plain files of mates whole, with threads of the operating system, which escape the simulation. `draw_threads` expects that only of compressed files. It is during ingest, before any choice is made. The reader now asks the scheduler for its threads.
+One node reads its two small, plain files of mates whole, with threads of the operating system, which escape the simulation. `draw_threads` expects that only of compressed files. It is during ingest, before any choice is made. The reader now asks the scheduler for its threads, and the seed passed 12 runs of 12.
 
 ## Copies of a read
 
