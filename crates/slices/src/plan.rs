@@ -12,7 +12,7 @@ use thresh_reads::slices::{Codec, whole_frames};
 use crate::lane::{FileState, LaneState};
 use crate::pace::Paces;
 
-/// The first slice of a gzip file in a superstep has its history, and is inflated once. The others are inflated twice.
+/// The first slice of a gzip file in a superstep has its history, and is inflated once. The others are inflated twice, at least at first.
 /// Two threads on a file would thus be only a quarter faster than one, which is not worth the CPU time.
 const FEWEST_SHARING_THREADS: usize = 3;
 /// How much text a slice has, in units of one that is inflated twice, if it is to take about the same time. One that is

@@ -14,6 +14,8 @@
 //! The reader checks every member's CRC. When a worker cannot go on, for damage or because the stream is unusual, the
 //! reader starts again with the serial decoder, which has the last word on what is valid.
 //!
+//! A team that [shares a file](crate::slices) has longer slices, and ends their second pass early ([`markers`]).
+//!
 //! A file of [frames](crate::frames) goes the same way, but each slice is decoded once, and needs no history.
 
 mod blocks;

@@ -45,3 +45,26 @@ impl Code {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_code_leaves_the_resident_size_and_still_runs() {
+        let code = Code::find().unwrap();
+        let resident_kib = || {
+            let maps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+            let mut lines = maps.lines().skip_while(|it| !it.starts_with(&format!("{:08x}-", code.addresses.start)));
+            let size = lines.find_map(|it| it.strip_prefix("Rss:")?.strip_suffix("kB")).unwrap();
+            size.trim().parse::<usize>().unwrap()
+        };
+        for address in code.addresses.clone().step_by(4096) {
+            // SAFETY: the mapping can be read.
+            unsafe { std::ptr::with_exposed_provenance::<u8>(address).read_volatile() };
+        }
+        let before = resident_kib();
+        code.unmap();
+        assert!(resident_kib() < before, "{} KiB of {before}", resident_kib());
+    }
+}
