@@ -83,11 +83,6 @@ impl Batch {
         &self.bytes
     }
 
-    /// The memory that it and its clones hold.
-    pub fn heap_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&*self.tails)
-    }
-
     /// A hash of the reads and of [`Self::is_last`]. It guards against accidents, not against forgery.
     pub fn digest(&self) -> u64 {
         layout::checksum(&self.bytes).expect("a batch has a header")

@@ -7,7 +7,6 @@
 //! once, while it is in the cache. The pass then need not read a batch of pairs at all.
 
 mod cache;
-mod kept;
 mod kernel;
 mod stems;
 #[cfg(test)]
@@ -25,7 +24,6 @@ use thresh_rules::library::ReadLengths;
 
 use self::cache::BatchTotals;
 pub use self::cache::TailCache;
-use self::kept::KeptBatches;
 use crate::checkpoint::{Role, Slot, digest, save_value};
 use crate::context::Context;
 use crate::progress::Phase;
@@ -37,7 +35,6 @@ const TRIM: Phase = Phase::named("trim");
 pub struct TrimmedReads<'a> {
     given: &'a Context<'a>,
     cache: &'a TailCache,
-    kept: KeptBatches,
     digest: u64,
     totals: Option<Totals>,
     lengths: Vec<ReadLengths>,
@@ -54,14 +51,8 @@ struct Totals {
 impl<'a> TrimmedReads<'a> {
     /// Trims the reads of `given`, unless a checkpoint already has the totals. The whole team must call this.
     pub fn new(given: &'a Context<'a>, cache: &'a TailCache) -> Result<Self> {
-        let mut reads = Self {
-            given,
-            cache,
-            kept: KeptBatches::new(given),
-            digest: digest(&(given.reads.digest, "trim")),
-            totals: None,
-            lengths: Vec::new(),
-        };
+        let mut reads =
+            Self { given, cache, digest: digest(&(given.reads.digest, "trim")), totals: None, lengths: Vec::new() };
         if given.options.trim && crate::are_hifi(given) {
             return Ok(reads);
         } else if given.options.trim {
@@ -133,9 +124,8 @@ impl<'a> TrimmedReads<'a> {
 
 impl BatchStore for TrimmedReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
-        let Context { reads, node, team, .. } = self.given;
-        let read = || Ok(self.cache.trim(&reads.store.get(number)?, reads.given_as(number), node.memory));
-        self.kept.get_or_read(number, team.pool(), read)
+        let Context { reads, node, .. } = self.given;
+        Ok(self.cache.trim(&reads.store.get(number)?, reads.given_as(number), node.memory))
     }
 }
 
