@@ -92,6 +92,8 @@ Without any link-time optimization the kernels lose their inlining, and the job 
 
 ## What is left
 
+The first two have [since been tried](restructuring-the-kernels.md).
+
 - **A gzip file of one member is inflated twice,** which the simulator's files of many members hide. Names and qualities keep copying from the unknown history, but from few of its places: after 1 MB of text, 20 to 92 in four real or simulated files, and 388 in
   one. Once under 128 are left, each could get a byte above ASCII, and the second pass could stop. That should save about 8% of such a job. A name that is not ASCII must then be caught before a batch is saved.
 - **Profile-guided optimization** was trained, but its build did not end in time, so it is still unmeasured. It needs a sparse profile, or the kernels that the training has not run would count as cold.
