@@ -64,3 +64,5 @@ An independent checker, a model, read every changed test, and accepted all but s
 One case of the test of secrets in URLs has since changed on purpose, and was not checked: a doubtful comma beside a secret is now refused.
 
 `a_cut_ends_the_team_without_a_time_out…` failed once, with both members succeeding. By reading, its cut had come while no frame was on its way, so none was gone. It now stalls the connection before the cut. An independent checker accepted that by reading, and noted that it relies on a sleep.
+
+`a_sick_host_costs_at_most_twice_the_time_and_ten_seconds` now waits for each half of its batches, since [one wait could not last as long as its own limit](bugs/rare-seeds-of-the-simulator-still-fail.md#seed-81000057). That has not been checked independently.

@@ -106,7 +106,12 @@ A node syncs ten times before it reads, and five times as its folder is cleared.
 | Small files are deleted without further threads | The launcher started about ten for each folder. On 200 nodes its threads spent 1.6 s in mapping stacks, and 1.6 s in syncs |
 | A node no longer lists its job's folder in order to check that | That was a million names in all, under the lock that making a folder needs |
 
-With only the first of those, and under `perf`, 1,000 nodes took 23.3 and 22.3 s, and 8 took 4.8 and 4.7. Starting took 3.7 and 3.8 s, and ending 3.5 and 3.2. The largest node had 86 MiB.
+| Seconds | 8 nodes | 1,000 | Ratio | Starting | Ending | The largest node, MiB |
+|---|---|---|---|---|---|---|
+| The first change, under `perf` | 4.8, 4.7 | 23.3, 22.3 | 4.9, 4.8 | 3.7, 3.8 | 3.5, 3.2 | 86, 77 |
+| Both, on a later build; the first run was cold | 4.3, 4.3, 4.2 | 25.7, 21.4, 20.3 | 6.0, 5.0, 4.9 | 2.9, 3.4, 3.3 | 3.0, 2.3, 2.3 | 82, 88, 87 |
+
+So starting is no shorter than the 3.2 s above. Ending is about a second shorter than the 3.4, though the builds were not timed in turn.
 
 | Not taken | Why not |
 |---|---|
@@ -119,4 +124,4 @@ With only the first of those, and under `perf`, 1,000 nodes took 23.3 and 22.3 s
 Its connections also change every draw of the simulator, and two seeds that must pass then failed on that commit. Their causes seem older, and are not mended.
 In seed 27 of `links_that_the_job_itself_fills_cost_no_host`, a client takes 52 s and the sample 71, and the job misses its limit. Seed 42001982 with pairs [waits for a crawling disk](bugs/restart-waits-for-a-crawling-disk.md).
 
-**The 3.5 is out of reach of these two alone.** It needs 16.5 s, and the steps between them take 15.3. Those have 326 CPU seconds, where 8 nodes need 103 for the whole job. About a quarter is the kernel's sending, receiving and waking.
+**The 3.5 is out of reach of these two alone.** It needs 14.6 s, and the steps between them take 14.7. In the profile those had 326 CPU seconds, where 8 nodes needed 103 for the whole job. About a quarter is the kernel's sending, receiving and waking.

@@ -89,17 +89,19 @@ With those two changes, single runs on a busy machine gave 1.86 for the moving s
 
 These are `plant` at 60 Mb in 16 gzip files, on a machine of 32 cores. The last three teams have 2.72 cores in all, and ran side by side with the first. The ideal of each is the team of equal hosts.
 
-| Over the ideal, in three runs of which the first had a cold machine | With the first two changes below |
-|---|---|
-| A small first host added to seven large ones | 0.93, 1.08, 1.15 |
-| All reads on one of eight hosts | 1.10, 1.17, 1.16 |
-| Three large hosts among eight | 1.20, 1.27, 1.28 |
+| Over the ideal, in three runs of which the first had a cold machine | With the first two changes below | With all three, on a later build |
+|---|---|---|
+| A small first host added to seven large ones | 0.93, 1.08, 1.15 | 0.97, 1.11, 1.10 |
+| All reads on one of eight hosts | 1.10, 1.17, 1.16 | 1.07, 1.15, 1.14 |
+| Three large hosts among eight | 1.20, 1.27, 1.28 | 1.19, 1.25, 1.24 |
+
+The aim was 1.15, so **the last case is missed.** The cold runs flatter the first two, since their ideals were slow. No change was timed by itself.
 
 | Change | What showed it | What it gains by itself |
 |---|---|---|
-| A shard goes to the host that would be the first to have counted it, and not to the one that has the least so far | The small host got a fifth shard for its 4.1, and counted for 2.2 s where the others took 1.5 | Up to those 0.7 s |
+| A shard goes to the host that would be the first to have counted it, and not to the one that has the least so far | The small host got a fifth shard for its 4.1, and counted for 2.2 s where the others took 1.5 | Up to those 0.7 s, by that trace |
 | A host of one thread samples one lane for the check of room, and not two | Inflating was over a quarter of its start | About 0.2 s, by the profile |
-| The batches are divided among their holders by threads, and not evenly | Three large hosts had read and trimmed everything. Five small ones were then dealt most batches, and trimmed them again, in 1.1 to 1.8 s | That time, and part of the levelling in each later pass |
+| The batches are divided among their holders by threads, and not evenly | Three large hosts had read and trimmed everything. Five small ones were then dealt most batches, and trimmed them again, in 1.1 to 1.8 s | Trimming fell from 1.2 s to 0.7. A small host still gets copies to scan that a large one has trimmed |
 
 **What is left.** A small first host takes 2.5 s to publish, for 1.0. Of its 0.3 s of CPU time, 0.11 go into writing 177 MB, 0.07 into reading them back, and 0.05 into decrypting and unpacking them.
 That is 6% of the job, and the results must arrive on that host. Where all hosts share OUT, as under Slurm, they write and check their own ranges.

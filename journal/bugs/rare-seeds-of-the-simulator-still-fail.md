@@ -89,6 +89,7 @@ The gain was luck, and the first rule hides a lossy host from the leader, who do
 | 73002096 | A serving job has written its results, and a node fails with "stopped by a client" | Its two nodes are cut apart before they have confirmed the results, and the job pauses. A stop then arrives, as in 13025370. No fix was tried |
 | 76, with regrouped reads | A sound host is left out | It relays all windows of the sample between two others, within a send budget of 4 KiB. By the log, those 100 KB a second are taken for a slow network. It passes since the windows are [packed](../cheap-losses.md), and is among the regular seeds again. The cause stays open |
 | 9138, with HiFi reads beside pairs | About one run in three ends with "only programs block" | The simulator is wrong. A small plain pair of files is read whole, and `deliver_all_but_last` in `reads/src/workers.rs` starts real threads for that. By a backtrace, one of them waits in `BatchWriter::replicate`. `draw_threads` expected such threads only of compressed files. Mended: the reader asks the scheduler how many it may start, and the simulator's allows one |
+| 1 of `losses_among_unequal_hosts_change_no_byte`, in a build just before `35a58167` | The script waits in vain for a new team | Two of three hosts are lost after the first team has published. By its silence in the log, the last finds the result in its OUT and ends, which the script does not expect. It is unchanged, and passed in a later build |
 | 73034916 | A sound host is left out | The leader's own link is lossy, and it takes another node for the one that keeps falling silent, as in 61034575. No fix was tried |
 | 73010306 | The job waits for a client, and does not say that batches are lost | One disk is rolled back and another wiped, and the third node had been killed before the closing. So [no disk knows of it](full-disk-and-old-disk-lose-acknowledged-reads.md). It fails at `7bb1acde`, and passes now by timing |
 | 75010142 | A node does not exit after the success | Six faults meet as the job publishes. The restarted leader then waits for a node that has not joined. It was not traced further |
