@@ -79,6 +79,7 @@ So the ratios of 2.6 and 3.6 there say more about the judge and about which hapl
 ## Nanopore reads at 1%
 
 No rule was tried for them. 3 Mb of `cereal` at 30x were not refused, and drew the warning on noisy reads. They gave 25 contigs that cover 91%, with 1,282 cuts for each Mb. `7ac1799a` gave 30, 91% and 1,590.
+Of their seeds, 11.5% were in three reads, just over the line of 10%. The line is now at 20%, so they are refused.
 
 ## Time
 

@@ -14,8 +14,9 @@ pub const NO_CONTIGS: &str =
     "the long reads gave no contig: no three of them overlap, or all contigs are shorter than --min-contig-len";
 /// The least mean length of the long reads.
 const LEAST_MEAN_LENGTH: u64 = 2000;
-/// The least share of the first round's seeds that must have been seen three times or more, in percent. HiFi reads have about 75.
-const LEAST_SOLID_PERCENT: u64 = 10;
+/// The least share of the first round's seeds that must have been seen three times or more, in percent. HiFi reads have about 75,
+/// and those with 1% of errors about 12.
+const LEAST_SOLID_PERCENT: u64 = 20;
 
 /// Whether the reads are assembled by these rules, given the number of their pairs and bases, and the number and the bases of their
 /// runs of over 512 letters of ACGT. An option that speaks of k-mers asks for those.

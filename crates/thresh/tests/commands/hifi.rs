@@ -170,6 +170,13 @@ fn noisy_reads_beside_accurate_ones_do_no_harm() {
 }
 
 #[test]
+fn reads_with_one_error_in_a_hundred_are_refused_too() {
+    let sandbox =
+        plant("--genome-size 600k --heterozygosity 0 --long-reads nanopore --long-error-rate 0.01 --long-coverage 30");
+    assert!(sandbox.fail("assemble -t 2 -o out long.fq").contains("too noisy or too few to be assembled alone"));
+}
+
+#[test]
 fn noisy_reads_are_refused_with_the_reason() {
     let sandbox = plant("--genome-size 300k --long-reads nanopore --long-coverage 30");
     for command in ["assemble --nodes 2", "reference"] {
