@@ -53,4 +53,4 @@ The gains are for one host of the full job, and are calculated. A census of 325,
 | Junctions as digests | 14 MB | Merging alleles needs their bases |
 | The consensus tests 32 seeds without a branch | 0.3 CPU seconds | |
 
-**Together these are 0.16 bytes a base.** So packing cannot reach 1.3. Only [regrouping](regrouping-reads.md) takes more off, and it needs the hop to be the second copy for that aim.
+**Together these are 0.16 bytes a base.** So packing cannot reach 1.3. [Regrouping](regrouping-reads.md) takes off 0.24 more, but has not been shown to save time, and would need its hop to be the second copy too.

@@ -117,3 +117,26 @@ The simulator has kept every promise with it for 500 fresh seeds, and for 400 mo
 **The second copy is what stands in the way.** Each read still crosses the network twice before it is counted. The messages of a hop are 63 stripes of each batch, on 63 other hosts. Their parity takes 0.004 bytes a base, and with
 two copies of that no two hosts take a read with them, where 6% of the pairs now do. The hop would then replace the ring, and regrouping would save 0.45 bytes instead of 0.2. But stripes must carry the reads as given and their order, and be synced. A lost batch must be
 gathered from all hosts, any three hosts would lose reads, and no partner could take over a scan of the pairs. That is a new format of saved reads.
+
+## With the early hop and the faster sort
+
+[Three teams of 60 hosts](packets.md#the-whole-job) of one core ran `plant` at 1 Gb and 40x, twice each with and without it. All runs gave the same contigs.
+
+| Mean of six runs, and the range | Plain | Regrouped |
+|---|---|---|
+| Bytes a base | 1.86 | 1.62 |
+| CPU seconds of a host, the tunnel's included | 37.1 (35.5 to 38.3) | 37.0 (35.2 to 38.3) |
+| Of those, thresh's own | 22.1 | 23.1 |
+| Seconds up to the end of counting | 27.0 (24.7 to 28.6) | 26.3 (24.8 to 27.0) |
+| Seconds after that, which it does not touch | 33.6 | 32.2 |
+
+**That is a tie again,** since the part that it does not touch differs as much. It spends on its own work what it saves the tunnel. On one machine the hop took 0.6 CPU seconds a Gbase, the sort 0.25,
+the coder 0.75 and decoding 0.25. Tuning might take off a quarter of that, which is 1% of the job.
+
+On 96 hosts of 4 cores, with 6.4 Gb, its one run was the fastest of eleven: 56.0 s, against 59.1 to 62.1 for three of the same build. It sent 1.58 bytes a base instead of 1.82.
+But it took 26.5 s up to the end of counting, and those three took 25.8 to 29.9. Most of its lead came later.
+
+**It stays off, and stays.** I had its removal ready, which is 1,200 lines, before that run. What is left to ask is whether it wins on 240 hosts, where a byte costs up to twice as much. If it does not, remove it.
+If it does, the early start must guess k first, and choose it only for a job with piles and k under 100.
+
+The hop as the second copy was not built. Every scan of the pairs is now shared between the two holders of a batch, and stripes would leave it with one.
