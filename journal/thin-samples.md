@@ -1,5 +1,7 @@
 # Thin samples with deep repeats: the middle of a read, and the pairs that lie in two anchors
 
+**Spans and the least overlap [have since changed](chains-arrays-and-strains.md).**
+
 Scores are genome covered / exact auNG / cuts a Mb, of one run. A *switch* is a jump with 5 kb on both sides, unless 1 kb is named. Most trials were switches in the rules, which
 the commit "Try spans, middle k-mers and their variants behind switches" keeps. The census and the first trials ran in a patched copy of the reference, which was not committed.
 

@@ -46,8 +46,10 @@ No mate skips more than an insert, so beyond 1,200 bases the shorter way is take
 
 The figures of rice are means over four sets of reads, and over both parents as the reference. One NGA50 says little: under one rule it ranges from 32 to 53 kb.
 
-**Still open.** The tester's samples now have 0 wrong arrays of 60 with inserts of 700, and 1 with 550, for 28 and 22. In the samples above, about one array in 800 loses a unit in an inbred sample, and one in 35 in a heterozygous one, mostly where a unit has an allele or under 94 bases. [The script](../../tests/known/genomes/array-of-a-heterozygous-sample-loses-a-unit.py) is expected to fail. The case at 20x, which was too, now passes.
+**Still open.** The tester's samples now have 0 wrong arrays of 60 with inserts of 700, and 1 with 550, for 28 and 22. In the samples above, about one array in 800 loses a unit in an inbred sample, and one in 35 in a heterozygous one, mostly where a unit has an allele or under 94 bases. The case at 20x now passes.
 
 **A fourth fix.** Overhangs have exact places, and none of them has the base by which misplaced mates leave an array. Within a tandem repeat, a base that only mates have now gives way to one that two overhangs have.
 Of 200 heterozygous arrays of three to six units of 40 to 100 bases, 4 are wrong for 8, and 16 are rightly crossed as before. Doing so outside of tandem repeats too cuts the real human contig.
 Stopping wherever only mates vote within an array leaves 2, but crosses 134 of 200 arrays of two units for 140. Those two have an allele within the array, which the graph itself leads out too early.
+
+**A fifth fix.** [Two rules for an allele within the array](../chains-arrays-and-strains.md#tandem-arrays-of-a-heterozygous-sample) leave 2 of 900 wrong, for 19. `mates_that_leave_an_array_of_short_units_early_do_not_pass_for_an_allele` now allows none, and replaces the script.

@@ -28,3 +28,6 @@ Counting only long partners, with a line at a tenth of the ends, mends all three
 
 **A third fix.** Partners are gone. [The check now follows the links](../two-genomes.md), and a contaminant is what is not connected to the genome, whatever repeats it has.
 `a_diploid_is_written_once_beside_a_contaminant_with_repeats_at_half_of_its_depth` fails without that. A thinly read contaminant still has too few long unitigs.
+
+**A fourth fix.** A contaminant at a quarter of the depth [no longer passes for alleles](../chains-arrays-and-strains.md#a-contaminant-at-a-quarter-of-the-depth), however short its unitigs are.
+`a_contaminant_at_a_quarter_of_the_depth_does_not_pass_for_the_alleles_of_subgenomes` holds that.

@@ -13,7 +13,7 @@
 //! | `layout` | `Layout::of` | The same owners | Connections between anchors |
 //! | | `Layout::join` | The same owners | The routes beyond the ends, if alleles are collapsed, and an offer for each end |
 //! | | `Joins::join_overlaps` | The owner of each seed | Only in a mostly unique genome: the last bases of each open end, about 60 times |
-//! | | `Joins::use_spans` | The owner of each anchor | Only there and in thin reads: 8 bytes for each end that a pair spans, and the last bases of each open end |
+//! | | `Joins::use_spans` | The owner of each anchor | Only there and in thin reads: 8 bytes for each end that a pair spans, 32 more near an open end, and the last bases of each open end |
 //! | | `Joins::close_loops` | The owner of each repeat | The open ends that run into one of two copies |
 //! | | `Joins::spell` | The owner of each chain | Each anchor once |
 //! | `scaffolds` | `PlacedMatePairs::place` | The owner of each seed's fingerprint | Only if there are mate pairs: every third seed of the contigs, and two seeds of each read |

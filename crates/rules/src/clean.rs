@@ -14,7 +14,7 @@
 //! - The *branches* are the unitigs that end on the same side of the junction, including the unitig itself. If it is an
 //!   error, one of them has the neighbours of its k-mers.
 
-use crate::thresholds::is_thin;
+use crate::thresholds::{GAP_FILLING_K, is_thin};
 use crate::trusted::least_trusted_count;
 use crate::{Coverage, Rules};
 
@@ -65,6 +65,10 @@ const LEAST_ABRUPT_TENTHS: u64 = 50;
 const LEAST_STRAIN_TENTHS: u64 = 100;
 /// A minor variant has at most this percentage of one copy's depth.
 const MOST_PERCENT_OF_VARIANT: u64 = 35;
+/// The round at a small k chooses between two strains only if one copy has this mean count, in tenths,
+const LEAST_TENTHS_TO_CHOOSE: u64 = 160;
+/// and where they differ in up to so many times k k-mers in a row.
+const LONGEST_OF_STRAIN: u64 = 20;
 
 /// How one end of a unitig is attached to the rest of the graph, from the loosest kind to the firmest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,7 +102,8 @@ impl Rules {
         if is_dead_end {
             return DeadEnd;
         }
-        branches.into_iter().map(|branch| self.kind_beside(unitig, branch)).min().unwrap_or(Supported)
+        let at_most = |branch| if self.is_of_second_strain(unitig, branch) { Faint } else { Supported };
+        branches.into_iter().map(|it| self.kind_beside(unitig, it).min(at_most(it))).min().unwrap_or(Supported)
     }
 
     fn kind_beside(&self, unitig: Coverage, deep: Coverage) -> EndKind {
@@ -194,6 +199,21 @@ impl Rules {
             && self.copy_tenths.is_some_and(shares_one_copy)
     }
 
+    /// Whether a branch is a second strain's version of a deeper one, in a mostly unique genome. Its variants would cut the round at a small
+    /// k into unitigs that are too short to be carried, and so no dip would be filled. That round therefore chooses between the two by its
+    /// ample counts, and the last one follows it.
+    fn is_of_second_strain(&self, unitig: Coverage, other: Coverage) -> bool {
+        let Some(copy) = self.copy_tenths.filter(|_| self.is_mostly_unique) else { return false };
+        let (own, depth) = (unitig.mean_tenths(), other.mean_tenths());
+        let has_lost = match self.has_pairs {
+            true => other.is_carried && !unitig.is_carried && 2 * own <= depth && !is_thin(Some(copy)),
+            false => self.k <= GAP_FILLING_K && 3 * own <= depth && copy >= LEAST_TENTHS_TO_CHOOSE,
+        };
+        // A shorter branch may lead from one unit of a tandem array into the next.
+        let lengths = self.k as u64..=LONGEST_OF_STRAIN * self.k as u64;
+        has_lost && (copy / 2..=2 * copy).contains(&(own + depth)) && lengths.contains(&unitig.kmers)
+    }
+
     /// Whether a unitig is taken out of the graph, so that its neighbours are joined. Passes are numbered from 0.
     ///
     /// A tip, the weak side of a bubble and an erroneous connection have no supported end. Part of an error has one, where it meets
@@ -246,7 +266,12 @@ impl Rules {
     pub fn is_trusted(&self, unitig: Coverage, ends: [EndKind; 2]) -> bool {
         let is_short_island = ends == [DeadEnd; 2] && unitig.kmers <= self.k as u64;
         let ends = if is_short_island { [self.kind_beside(unitig, self.deepest()); 2] } else { ends };
-        unitig.is_carried || unitig.balanced_count > 0 && !ends.iter().any(|end| matches!(end, LoneMisread | Misread))
+        // A minor variant leaves the graph though nothing shows it to be an error.
+        let is_variant =
+            self.is_mostly_unique && self.has_pairs && matches!(ends, [Faint, Faint | DeadEnd] | [DeadEnd, Faint]);
+        unitig.is_carried
+            || is_variant
+            || unitig.balanced_count > 0 && !ends.iter().any(|end| matches!(end, LoneMisread | Misread))
     }
 
     /// Stands for the deep branch of a unitig that has lost its own.
@@ -367,6 +392,17 @@ mod tests {
         let rules = Rules { copy_tenths: Some(1000), ..RULES };
         let kind = |own, other| rules.end_kind(unitig(500, own), false, [unitig(500, other)]);
         assert_eq!([kind(25, 75), kind(40, 60), kind(50, 150), kind(10, 30)], [Faint, Supported, Supported, Supported]);
+    }
+
+    #[test]
+    fn the_round_at_a_small_k_chooses_between_two_strains_and_the_last_follows_it() {
+        let first = Rules { k: 25, is_mostly_unique: true, ..RULES };
+        let kinds =
+            [(10, 30), (11, 33), (8, 23)].map(|it| first.end_kind(unitig(300, it.0), false, [unitig(300, it.1)]));
+        assert_eq!(kinds, [Faint, Supported, Supported]);
+        let (last, chosen) =
+            (Rules { k: 91, has_pairs: true, ..first }, Coverage { is_carried: true, ..unitig(900, 18) });
+        assert_eq!([chosen, unitig(900, 18)].map(|it| last.end_kind(unitig(900, 9), false, [it])), [Faint, Supported]);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! be the same on every machine. Floating-point arithmetic is, but the system's logarithms and powers are not, so those of
 //! the `libm` crate are used.
 
-use libm::{exp, exp2, log};
+use libm::{exp, exp2, lgamma, log};
 use thresh_dna::Spectrum;
 
 /// The standard deviation of the logarithm of the depths that count as near to a given one.
@@ -15,6 +15,11 @@ const STEPS_PER_DOUBLING: f64 = 16.0;
 pub(crate) const LEAST_PEAK: f64 = 3.5;
 /// The k-mers that four copies share are at most so many times as deep as those of one.
 pub(crate) const MOST_COPIES: f64 = 4.5;
+
+/// The chance of a count, given its mean.
+pub(crate) fn poisson(count: f64, mean: f64) -> f64 {
+    exp(count * log(mean) - mean - lgamma(count + 1.0))
+}
 
 /// The number of k-mers at each depth, in ascending order of depth.
 #[derive(Clone, Debug)]

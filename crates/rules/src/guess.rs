@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
 use crate::MateLengths;
-use crate::depths::{Depths, LEAST_PEAK};
+use crate::depths::{Depths, LEAST_PEAK, poisson};
 use crate::peak::{AMPLE_COUNT, LEAST_MIN_COUNT, SpectrumPeak, Totals};
 
 /// The second k serves reads that are too short or too thin for a peak at the first.
@@ -44,7 +44,7 @@ struct OwnPeak {
     least_divergence: f64,
     /// The least ratio of the whole divergence to that one.
     least_crowding: f64,
-    /// Whether the subgenomes must show [alleles of their own](has_alleles_below), which haplotypes cannot have.
+    /// Whether the subgenomes must show [alleles of their own](Guess::has_alleles_below), which haplotypes cannot have.
     needs_alleles: bool,
 }
 
@@ -63,6 +63,8 @@ const OWN_PEAKS: [OwnPeak; 3] = [
 ];
 /// Subgenomes with alleles have at least this whole divergence. Below it, a quarter of the depth is more often due to GC bias.
 const LEAST_DIVERGENCE_WITH_ALLELES: f64 = 0.01;
+/// Their alleles have this share of the occurrences of 31-mers, which takes a heterozygosity of about 0.1%.
+const LEAST_SHARE_OF_ALLELES: f64 = 0.015;
 /// Such a peak is looked for only if the shared k-mers have this depth at k=63. In thinner reads, evenly spread alleles seem to crowd together.
 const LEAST_SHARED_DEPTH: f64 = 12.0;
 /// One wide peak is taken for [uneven reads](Guess::of_uneven_reads) only from this depth on. In thinner reads, the peaks of a
@@ -162,7 +164,7 @@ impl Guess {
         let (depths, shared) = (Depths::new(&facts.spectrum(KS[0]), 1), self.depth(facts, KS[0]));
         let (whole, Some(beside_shared)) = self.divergences(facts) else { return None };
         let shared_height = depths.near(shared + SHIFT_OF_PEAK, |_| 1.0);
-        let has_alleles = whole >= LEAST_DIVERGENCE_WITH_ALLELES && has_alleles_below(&depths, shared);
+        let has_alleles = whole >= LEAST_DIVERGENCE_WITH_ALLELES && self.has_alleles_below(facts);
         let is_own = |&(depth, height): &(f64, f64)| {
             OWN_PEAKS.iter().any(|it| {
                 it.ratios.contains(&(shared / depth))
@@ -177,11 +179,22 @@ impl Guess {
         let [third, half] =
             [3.0, 2.0].map(|copies| (shared / copies, depths.near(shared / copies + SHIFT_OF_PEAK, |_| 1.0)));
         let shoulder = (third.1 > 1.3 * half.1).then_some(third);
+        // So do the alleles of two.
         peaks
             .chain(shoulder)
+            .chain(has_alleles.then_some(half))
             .filter(|it| it.0 > LEAST_PEAK)
             .find(is_own)
             .map(|(depth, _)| Self::at(facts, KS[0], depth))
+    }
+
+    /// Whether many k-mers have a quarter of this depth, and are alleles. Twice the k has about twice the share of those, and the same
+    /// share of a contaminant. Uneven coverage makes thin k-mers too, but also fills the valley between the two peaks above them.
+    fn has_alleles_below(self, facts: &ReadFacts) -> bool {
+        let (depths, shared) = (Depths::new(&facts.spectrum(KS[0]), 1), self.depth(facts, KS[0]));
+        let [valley, whole] = [0.75, 1.0].map(|it| depths.near(it * shared + SHIFT_OF_PEAK, |_| 1.0));
+        let (share, at_greater_k) = self.at_two_ks(facts, KS[0], share_at_a_quarter);
+        valley < 0.87 * whole && share >= LEAST_SHARE_OF_ALLELES && at_greater_k.is_some_and(|it| it >= 1.5 * share)
     }
 
     /// The depth of one copy in a spectrum at a small k.
@@ -291,12 +304,21 @@ impl Guess {
     }
 }
 
-/// Whether many k-mers have a quarter of the `shared` depth. Uneven coverage gives those too, but also fills the valley between the
-/// two peaks above them.
-fn has_alleles_below(depths: &Depths, shared: f64) -> bool {
-    let [quarter, half, valley, whole] =
-        [0.25, 0.5, 0.75, 1.0].map(|it| depths.near(it * shared + SHIFT_OF_PEAK, |_| 1.0));
-    5.0 * quarter > half && valley < 0.87 * whole
+/// The share of the occurrences that are of k-mers with a quarter of the `shared` depth. The counts are fitted by a mixture of Poisson
+/// distributions, since neighbouring peaks overlap. Most k-mers of a lesser count than three are errors, so those are not seen.
+fn share_at_a_quarter(depths: &Depths, shared: f64) -> f64 {
+    let (means, seen) =
+        ([0.25, 0.5, 0.75, 1.0, 1.5].map(|it| it * shared), depths.only(|count| (3.0..2.0 * shared).contains(&count)));
+    let unseen = means.map(|mean| (0..3).map(|count| poisson(count.into(), mean)).sum::<f64>());
+    let refit = |kmers: [f64; 5], _| {
+        std::array::from_fn(|own| {
+            let expected = |count, at: usize| kmers[at] * poisson(count, means[at]);
+            kmers[own] * unseen[own]
+                + seen.sum(|count| expected(count, own) / (0..5).map(|at| expected(count, at)).sum::<f64>())
+        })
+    };
+    let kmers = (0..100).fold([1.0; 5], refit);
+    kmers[0] * means[0] / kmers.iter().zip(means).map(|(kmers, mean)| kmers * mean).sum::<f64>()
 }
 
 /// The occurrences of the k-mers that have so many times the depth of one copy. A count stands for the depths that round to it.

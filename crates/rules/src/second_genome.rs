@@ -8,10 +8,9 @@
 //! 1. One goes [out](Mark::reached) from the [long unitigs](Mark::at_first), for [`NEAR_HOPS`] links.
 //! 2. From where that has not run dry, the other goes [back](Mark::reached_back) through all that the first has passed.
 
-use libm::{exp, lgamma, log};
 use thresh_dna::Spectrum;
 
-use crate::depths::Depths;
+use crate::depths::{Depths, poisson};
 use crate::{CENTRE_LENGTH, Coverage, Guess, ReadFacts, Sampling};
 
 /// The repeats of a bacterium seldom have a unitig that lies so many links from a long one.
@@ -54,8 +53,7 @@ pub(crate) fn guess_without(facts: &ReadFacts, k: usize, second: &Depths) -> Opt
     let sampled_spectrum = &|other_k| {
         let (scale, mut rest) = (Guess::at(facts, k, 1.0).depth(facts, other_k) / times as f64, Spectrum::default());
         for (count, kmers) in facts.spectrum(other_k).rows() {
-            let chance = |mean: f64| exp(count as f64 * log(mean) - mean - lgamma(count as f64 + 1.0));
-            let of_second = second.sum(|depth| chance(depth * scale)) / one_in as f64;
+            let of_second = second.sum(|depth| poisson(count as f64, depth * scale)) / one_in as f64;
             kmers.checked_sub(of_second.round() as u64).filter(|&left| left > 0).inspect(|&left| rest.add(count, left));
         }
         rest

@@ -15,7 +15,7 @@ use thresh_dna::GREATEST_K;
 use crate::check::is_same_peak;
 use crate::depths::LEAST_PEAK;
 use crate::piles::{MARK_LENGTH, Piling};
-use crate::thresholds::is_thin;
+use crate::thresholds::{GAP_FILLING_K, is_thin};
 use crate::trusted::LEAST_TRUSTED_COUNT;
 use crate::{Guess, Haplotypes, LEAST_MIN_COUNT, Options, ReadFacts, RoundSpec, SpectrumPeak};
 
@@ -24,8 +24,6 @@ const GREATEST_FIRST_K: usize = 63;
 /// The default k for `--unitigs`, which is the one that other tools for building unitigs use.
 const UNITIGS_K: usize = 31;
 
-/// The k of the round that fills gaps, in a genome that is mostly unique. With 31, dropouts break twice as many contigs.
-const GAP_FILLING_K: usize = 25;
 /// A graph for pairs needs this k-mer coverage, in tenths, and a further 8x for every 100 bases of k.
 const PAIRED_COVERAGE_TENTHS: u64 = 20;
 /// Beside piles, it needs this percentage of the coverage of their marks.

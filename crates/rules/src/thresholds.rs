@@ -13,6 +13,8 @@ use crate::piles::Piling;
 use crate::table::DepthScale;
 use crate::trusted::error_millionths;
 
+/// The k of the round that fills gaps, in a genome that is mostly unique. With 31, dropouts break twice as many contigs.
+pub(crate) const GAP_FILLING_K: usize = 25;
 /// Fewer k-mers than this make no molecule, but may be those of an adapter.
 const DEEPEST_KMERS: u64 = 500;
 /// In a *thin* sample, a k-mer of one copy has a lesser mean count than so many tenths. That is about 16x of inbred pairs.

@@ -60,6 +60,11 @@ impl Anchor {
         Coverage { has_alleles: self.has_alleles == 1, ..Coverage::new(self.kmers.into(), self.total_count) }
     }
 
+    /// See [`PairRules::has_spans`].
+    pub fn has_spans(self, rules: &PairRules) -> bool {
+        rules.has_spans(self.coverage(), self.role())
+    }
+
     /// See [`PairRules::is_on_one_strand`]. Only an anchor can be.
     #[inline]
     pub fn is_on_one_strand(self) -> bool {

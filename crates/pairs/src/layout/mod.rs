@@ -11,6 +11,7 @@ mod connect;
 mod connections;
 mod flanks;
 mod join;
+mod leads;
 mod loops;
 mod open_ends;
 mod overlaps;

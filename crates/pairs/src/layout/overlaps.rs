@@ -7,7 +7,7 @@ use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Sequence, SequenceBuf, UnitigEnd};
 use thresh_rules::pairs::Role;
-use thresh_rules::pairs::overlaps::{Seed, are_compared};
+use thresh_rules::pairs::overlaps::{OverlapRules, Seed, are_compared};
 use thresh_rules::pairs::tips::{Overlap, sole_overlap};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, all_to_all, total};
 
@@ -58,8 +58,8 @@ impl Joins<'_> {
     fn find_overlaps(&self, team: &Team) -> Result<Inbox> {
         let (setting, buckets) = (self.evidence.setting, || self.evidence.setting.graph.buckets());
         let tips = total(team, team.map(buckets(), |bucket| Ok(self.seeking_ends(bucket)?.len()))?.into_iter().sum())?;
-        let layout = BucketLayout::for_words(team, WORDS_PER_TIP * tips);
-        let (_, seeds) = all_to_all(team, layout, buckets(), |bucket, outbox| self.send_seeds(bucket, outbox))?;
+        let (rules, layout) = (setting.rules.for_overlaps(tips), BucketLayout::for_words(team, WORDS_PER_TIP * tips));
+        let (_, seeds) = all_to_all(team, layout, buckets(), |bucket, outbox| self.send_seeds(rules, bucket, outbox))?;
 
         let layout = setting.graph.ids().layout(team, seeds.team_words() / 8);
         let (_, found) = all_to_all(team, layout, seeds.non_empty(), |bucket, outbox| {
@@ -69,7 +69,7 @@ impl Joins<'_> {
             for sent in all.chunk_by(|a, b| a.0 == b.0).filter(|sent| are_compared(sent.len())) {
                 let unpack = |&(word, after, tip): &SentSeed| (Seed { word, after: after as usize }, tip.unpacked());
                 let seeds = Vec::from_iter(sent.iter().map(unpack));
-                for (end, it) in setting.rules.overlaps(&Vec::from_iter(seeds.iter().map(|(seed, tip)| (*seed, tip)))) {
+                for (end, it) in rules.overlaps(&Vec::from_iter(seeds.iter().map(|(seed, tip)| (*seed, tip)))) {
                     let (rest, between) = (u64::from(it.gap as u32) << 32, SequenceBuf::from_bases(&it.between));
                     let sent: SentOverlap = (end, it.neighbour, rest | u64::from(it.is_enough), between.sequence());
                     setting.send(outbox, end.unitig(), &sent)?;
@@ -80,13 +80,13 @@ impl Joins<'_> {
         Ok(found)
     }
 
-    fn send_seeds(&self, bucket: usize, outbox: &mut Outbox) -> Result<()> {
+    fn send_seeds(&self, rules: OverlapRules, bucket: usize, outbox: &mut Outbox) -> Result<()> {
         let (unitigs, extensions) =
             (self.evidence.setting.graph.bucket(bucket)?, self.evidence.buckets[bucket].read()?);
         self.seeking_ends(bucket)?.into_iter().try_for_each(|end| {
             PackedTip::with(end, &unitigs, &extensions, |tip| {
                 let send = |Seed { word, after }| outbox.send_by_hash(mix(word), &(word, after as u64, tip));
-                tip.unpacked().seeds().try_for_each(send)
+                rules.seeds(&tip.unpacked()).try_for_each(send)
             })
         })
     }

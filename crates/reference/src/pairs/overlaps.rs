@@ -21,11 +21,12 @@ pub(super) fn join_overlaps(layout: &mut Layout, anchors: &Anchors, ends: &[Exte
         layout.is_free(end) && anchors.rules.seeks_overlap(anchors.coverage(end / 2), extension.stop, !path.is_empty())
     };
     let tips = Vec::from_iter((0..ends.len()).filter(is_compared).map(|end| tip(anchors, ends, end)));
-    let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| tip.seeds().map(move |seed| (seed, tip))));
+    let rules = anchors.rules.for_overlaps(tips.len() as u64);
+    let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| rules.seeds(tip).map(move |seed| (seed, tip))));
     seeds.sort_unstable_by_key(|it| it.0.word);
 
     let mut found = BTreeMap::<UnitigEnd, Vec<Overlap>>::new();
-    for (end, overlap) in seeds.chunk_by(|a, b| a.0.word == b.0.word).flat_map(|seeds| anchors.rules.overlaps(seeds)) {
+    for (end, overlap) in seeds.chunk_by(|a, b| a.0.word == b.0.word).flat_map(|seeds| rules.overlaps(seeds)) {
         found.entry(end).or_default().push(overlap);
     }
     join_mutual(layout, &found);

@@ -68,6 +68,12 @@ impl PairRules {
         self.may_have_alleles && (anchor_has_alleles || self.is_heterozygous)
     }
 
+    /// Whether a variant in a small part of the reads is taken for one, though the depth of the anchor says nothing for one copy. That of a real
+    /// library varies by a third, and two copies are seldom read so unequally.
+    pub(super) fn expects_minor_variants(&self, anchor: Coverage) -> bool {
+        self.is_mostly_unique && self.is_heterozygous && self.depth(anchor) <= Depth::TWO
+    }
+
     /// How much more likely a unitig is to have `expected` as its true depth than twice that, as a log-odds ratio in
     /// tenths. All *odds* in these rules are such natural logarithms, so 0 means even odds. This is Myers' A-statistic:
     /// the reads that it is expected to have, less ln 2 times those that it has.

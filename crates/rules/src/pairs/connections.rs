@@ -178,7 +178,7 @@ impl PairRules {
         if !self.collapses || !(2..=MOST_BRANCHES).contains(&count) {
             return repeat(first);
         }
-        let mut ways = [Route([0; _]); MOST_BRANCHES];
+        let mut ways = [Branch::default(); MOST_BRANCHES];
         for (way, at) in ways.iter_mut().zip(branches.clone()) {
             *way = self.branch(end, &connections[at], told(&connections[at]));
         }
@@ -223,7 +223,7 @@ impl PairRules {
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere
             && !has_other_copies
-            && !self.crosses_array(connected, by, bases)
+            && !self.crosses_array(connected, len, by, bases)
     }
 
     /// How far the neighbour of an end lies from the anchor's other end. Gives `None` if it is the anchor itself, or covers it.

@@ -35,6 +35,8 @@
 //! In a [mostly unique](PairRules::is_mostly_unique) genome every dip counts as long, and any read may name the anchor that begins where one does. The
 //! [tips](super::tips) of the two sides close such a gap instead, so that each mends the errors of the other.
 
+use std::ops::RangeInclusive;
+
 use super::{Depth, PairRules};
 use crate::Coverage;
 
@@ -58,6 +60,8 @@ const MOST_UNCONFIRMED_WRITTEN: usize = SEED + 4;
 const LEAST_CONFIRMED_IN_ANCHOR: usize = SEED;
 /// and a mate only if so many of its own are. The halves of a chimeric fragment have fewer in common.
 const LEAST_CONFIRMED_IN_MATE: i32 = 2 * SEED as i32;
+/// In thin reads, a thinner short anchor is too often an error, and a deeper one has too often two copies.
+const DEPTHS_OF_A_TRUE_VARIANT: RangeInclusive<Depth> = Depth::percent(60)..=Depth::ONE;
 /// The least overlap by which a mate is placed. One of the few dozen mates of an end has it by chance once in 20,000 times.
 const LEAST_OVERLAP: usize = 10;
 
@@ -122,10 +126,11 @@ pub enum Stop {
 pub struct Caller {
     is_deep: bool,
     expects_alleles: bool,
+    expects_minor_variants: bool,
     /// It is neither two copies nor a single allele, whose reads would all agree.
     is_surely_one_copy: bool,
-    /// The number of k-mers in the anchors that have recruited the reads.
-    anchor_kmers: u64,
+    /// Whether a single read of the anchors can be followed.
+    may_cross_dips: bool,
     crosses_dips: bool,
     most_unconfirmed: usize,
     is_mostly_unique: bool,
@@ -140,8 +145,10 @@ impl PairRules {
         Caller {
             is_deep: self.depth(anchors).is_deep(),
             expects_alleles: self.expects_alleles(anchors.has_alleles) && odds >= 0,
+            expects_minor_variants: self.expects_minor_variants(anchors),
             is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT && !is_one_allele,
-            anchor_kmers: anchors.kmers,
+            may_cross_dips: !self.is_short(anchors)
+                || self.is_thin_and_inbred() && DEPTHS_OF_A_TRUE_VARIANT.contains(&self.depth(anchors)),
             crosses_dips: false,
             most_unconfirmed: if self.uses_spans() { 0 } else { MOST_UNCONFIRMED_WRITTEN },
             is_mostly_unique: self.is_mostly_unique,
@@ -154,9 +161,9 @@ impl Caller {
     /// The same caller for an end that is extended again.
     ///
     /// An anchor that one or two substitutions could make may be an error that recurs in a repeat. Each of its reads then
-    /// comes from another copy, so no single one of them is followed.
+    /// comes from another copy, so no single one of them is followed, unless the reads are thin and its depth is that of a true variant.
     pub fn for_later_extension(self) -> Self {
-        Self { crosses_dips: self.anchor_kmers > 2 * self.k as u64, ..self }
+        Self { crosses_dips: self.may_cross_dips, ..self }
     }
 
     /// The overlaps that are tried, in this order, when no read covers the next position. For each, the mates that have not
@@ -218,6 +225,8 @@ impl Caller {
             Call::Allele(base)
         } else if consensus.has_tandem_repeat() {
             Call::Stop(Stop::Repeat)
+        } else if self.expects_minor_variants && top >= 2 * rival {
+            Call::Allele(base)
         } else if top >= 3 * rival || self.is_mostly_unique && !self.is_deep && rival == 2 && top > rival {
             // Two mates that overlap share the errors of their fragment.
             Call::Contested(base)

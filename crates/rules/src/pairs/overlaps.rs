@@ -4,19 +4,19 @@
 //! run out of reads, and end in the same few bases. The [`Tip`]s of all such ends are compared, and two are joined if chance
 //! does not explain their overlap, and neither has another. Among subgenomes and repeats, the overlap would as often be another copy's.
 //!
-//! Only tips that share a [seed](Tip::seeds) are compared. `journal/overlapping-ends.md` has the figures.
+//! Only tips that share a [seed](OverlapRules::seeds) are compared. `journal/overlapping-ends.md` has the figures.
 
 use super::PairRules;
 use super::consensus::Stop;
 use super::tips::{Overlap, TIP_CONTEXT, Tip, reversed};
 use crate::{Coverage, UnitigEnd};
 
-/// An overlap needs so many bits, which is about 15 bases. Among a million tips, chance then joins about one in a thousand.
-const LEAST_BITS: i32 = 30;
+/// An overlap needs so many bits more than it takes to name one of the tips,
+const BITS_BEYOND_CHANCE: i32 = 17;
+/// within these limits, which are about 12 and 15 bases. Among a million tips, chance then joins about one in a thousand.
+const LEAST_BITS: [i32; 2] = [24, 30];
 /// An overlap that lacks no more bits than this is still a rival.
 const BITS_OF_DOUBT: i32 = 4;
-/// The length of a seed.
-const SEED_LEN: usize = (LEAST_BITS - BITS_OF_DOUBT) as usize / 2;
 /// What a mismatch costs. The last bases of a tip mostly rest on one read.
 const BITS_OF_MISMATCH: i32 = 6;
 /// Beyond a first mismatch, there may be one in so many bases.
@@ -37,15 +37,11 @@ pub struct Seed {
     pub after: usize,
 }
 
-impl Tip {
-    /// Its seeds.
-    pub fn seeds(&self) -> impl Iterator<Item = Seed> {
-        let words = self.bases.windows(SEED_LEN).rev().enumerate();
-        words.filter(|(after, _)| *after < DENSE_SEEDS || after.is_multiple_of(SEED_SPACING)).map(|(after, bases)| {
-            let pack = |word, base| word << 2 | u64::from(base);
-            Seed { word: bases.iter().copied().fold(0, pack).min(reversed(bases).fold(0, pack)), after }
-        })
-    }
+/// The rules for the overlaps among some number of tips.
+#[derive(Clone, Copy)]
+pub struct OverlapRules<'a> {
+    rules: &'a PairRules,
+    least_bits: i32,
 }
 
 /// Whether the tips of a seed are compared, if it comes so many times.
@@ -60,13 +56,34 @@ impl PairRules {
         stop != Stop::Repeat && !has_hits && !self.depth(anchor).is_deep()
     }
 
+    /// The rules for so many ends that seek one.
+    pub fn for_overlaps(&self, tips: u64) -> OverlapRules<'_> {
+        let bits = tips.max(1).ilog2() as i32 + BITS_BEYOND_CHANCE;
+        OverlapRules { rules: self, least_bits: bits.clamp(LEAST_BITS[0], LEAST_BITS[1]) }
+    }
+}
+
+impl OverlapRules<'_> {
+    fn seed_len(self) -> usize {
+        (self.least_bits - BITS_OF_DOUBT) as usize / 2
+    }
+
+    /// The seeds of a tip.
+    pub fn seeds(self, tip: &Tip) -> impl Iterator<Item = Seed> + use<'_> {
+        let words = tip.bases.windows(self.seed_len()).rev().enumerate();
+        words.filter(|(after, _)| *after < DENSE_SEEDS || after.is_multiple_of(SEED_SPACING)).map(|(after, bases)| {
+            let pack = |word, base| word << 2 | u64::from(base);
+            Seed { word: bases.iter().copied().fold(0, pack).min(reversed(bases).fold(0, pack)), after }
+        })
+    }
+
     /// The overlaps of the tips that have one word as a seed. Each is given for both of its ends.
     pub fn overlaps(&self, seeds: &[(Seed, &Tip)]) -> Vec<(UnitigEnd, Overlap)> {
         let seeds = if are_compared(seeds.len()) { seeds } else { &[] };
         let pairs = seeds.iter().flat_map(|one| seeds.iter().map(move |other| [one, other]));
         let pairs = pairs.filter(|[one, other]| one.1.end.unitig() < other.1.end.unitig());
         let overlap = |[&(seed, one), &(other_seed, other)]: [&(Seed, &Tip); 2]| {
-            let overlap = self.overlap([one, other], seed.after + SEED_LEN + other_seed.after)?;
+            let overlap = self.overlap([one, other], seed.after + self.seed_len() + other_seed.after)?;
             Some([(other.end, overlap.seen_towards(one.end)), (one.end, overlap)])
         };
         pairs.filter_map(overlap).flatten().collect()
@@ -79,9 +96,9 @@ impl PairRules {
         let mismatches = both().filter(|(a, b)| a != b).count();
         let of_matches = both().filter(|(a, b)| a == b).map(|(base, _)| tenths[is_gc(base)]);
         let bits = of_matches.sum::<i32>() / 10 - BITS_OF_MISMATCH * mismatches as i32;
-        (bits >= LEAST_BITS - BITS_OF_DOUBT && mismatches <= 1 + len / BASES_PER_MISMATCH).then(|| {
-            let overlap = self.splice([one, other], len, usize::MAX);
-            Overlap { is_enough: overlap.is_enough && bits >= LEAST_BITS, ..overlap }
+        (bits >= self.least_bits - BITS_OF_DOUBT && mismatches <= 1 + len / BASES_PER_MISMATCH).then(|| {
+            let overlap = self.rules.splice([one, other], len, usize::MAX);
+            Overlap { is_enough: overlap.is_enough && bits >= self.least_bits, ..overlap }
         })
     }
 }
@@ -111,9 +128,15 @@ mod tests {
 
     /// What the first of some tips offers, if each has 100 bases of its anchor and is not sure of its last 5.
     fn offer(tips: &[Vec<u8>]) -> Option<Overlap> {
+        offer_among(1_000_000, tips)
+    }
+
+    /// The same among so many tips.
+    fn offer_among(count: u64, tips: &[Vec<u8>]) -> Option<Overlap> {
         let rules = DepthSurvey::new(Some(100)).rules(&Options::DEFAULT, 61, |k| 151 - k as u64);
+        let rules = rules.for_overlaps(count);
         let tips = Vec::from_iter((0..).zip(tips).map(|(id, bases)| Tip::for_test(id, bases, bases.len() - 105)));
-        let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| tip.seeds().map(move |seed| (seed, tip))));
+        let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| rules.seeds(tip).map(move |seed| (seed, tip))));
         seeds.sort_by_key(|it| it.0.word);
         let found = Vec::from_iter(seeds.chunk_by(|a, b| a.0.word == b.0.word).flat_map(|it| rules.overlaps(it)));
         sole_overlap(found.iter().filter(|it| it.0 == tips[0].end).map(|it| &it.1)).cloned()
@@ -138,6 +161,16 @@ mod tests {
             tips[0][169] ^= 1;
             assert_eq!(offer(&tips).map(|it| it.between), Some(genome[100..230].to_vec()), "{overlap}");
         }
+    }
+
+    #[test]
+    fn few_tips_need_a_shorter_overlap_and_very_many_no_longer_one() {
+        let genome = random(400, 5);
+        let is_joined = |count, len: usize| {
+            offer_among(count, &[genome[..200].to_vec(), reversed(&genome[200 - len..]).collect()]).is_some()
+        };
+        let least = [100, 1 << 13, 1 << 30].map(|count| (8..30).find(|&len| is_joined(count, len)).unwrap());
+        assert!(least[0] + 2 < least[1] && least[1] == least[2], "{least:?}");
     }
 
     #[test]

@@ -31,18 +31,26 @@ const THIN_BASES: i32 = 4;
 const MOST_BASES_OF_DOUBT: i32 = INEXACT_BASES + THIN_BASES * THIN_DEPTH.0 as i32;
 /// Mates may have skipped so many bases of a tandem array.
 const SKIPPED_BASES: RangeInclusive<u64> = MOST_BASES_OF_DOUBT as u64 + 1..=LONGEST_INSERT as u64;
+/// Where the doubts are known, so many show that too.
+const SHORT_UNITS: RangeInclusive<u64> = INEXACT_BASES as u64 + 6..=LONGEST_INSERT as u64;
 /// The lowest bits of a cost, in which hashes of the connections add up. They decide between ways of equal length.
 const TIE_BITS: u32 = 15;
 const COST_BITS: u32 = 30;
 const _: () = assert!(2 * Position::MOST_UNITIGS < 1 << (u64::BITS - COST_BITS));
 
-/// Up to `N` anchors, in order. Each word has the end by which one is entered, above the cost of the way through it. The words after
+/// Up to [`TOLD_ANCHORS`], in order. Each word has the end by which one is entered, above the cost of the way through it. The words after
 /// the last are zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Route<const N: usize = TOLD_ANCHORS>(pub [u64; N]);
+pub struct Route(pub [u64; TOLD_ANCHORS]);
 
 /// A neighbour, and the route that it has told.
-pub(super) type Branch = Route<{ 1 + TOLD_ANCHORS }>;
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Branch {
+    /// The words of a [`Route`] that begins with the neighbour.
+    way: [u64; 1 + TOLD_ANCHORS],
+    /// The bases of its cost that stand for doubts about the neighbour.
+    doubt: u64,
+}
 
 impl Route {
     /// The route of a dead end.
@@ -62,7 +70,7 @@ pub(super) enum Course {
 
 impl Branch {
     fn anchors(&self) -> &[u64] {
-        &self.0[..self.0.iter().take_while(|&&word| word != 0).count()]
+        &self.way[..self.way.iter().take_while(|&&word| word != 0).count()]
     }
 
     /// The words that the two have for the first anchor of both.
@@ -81,13 +89,21 @@ impl Branch {
 
     /// Of two branches that do not meet, the one with more anchors is preferred, or else the nearer.
     fn rank(&self) -> impl Ord + use<> {
-        (Reverse(self.anchors().len()), self.0[0] % (1 << COST_BITS))
+        (Reverse(self.anchors().len()), self.way[0] % (1 << COST_BITS))
+    }
+
+    /// Whether it leads straight to the second anchor of another branch, and lacks more of that one's bases than an inexact connection explains.
+    fn skips_unit_of(&self, other: &Self) -> bool {
+        let bases = |word: u64| (word % (1 << COST_BITS)) >> TIE_BITS;
+        let lacking = bases(other.way[1]).saturating_sub(other.doubt + bases(self.way[0]));
+        self.way[0] >> COST_BITS == other.way[1] >> COST_BITS && SHORT_UNITS.contains(&lacking)
     }
 
     /// Whether this is preferred to another branch. Of two that meet, the cheaper way is, unless it may be no allele, but the way of
     /// mates that skip a unit of a tandem array.
     fn beats(&self, other: &Self) -> bool {
         match self.meeting(other) {
+            Some(_) if self.skips_unit_of(other) || other.skips_unit_of(self) => other.skips_unit_of(self),
             Some([own, others]) if SKIPPED_BASES.contains(&(own.abs_diff(others) >> TIE_BITS)) => own > others,
             Some([own, others]) => own < others,
             None => self.rank() < other.rank(),
@@ -97,7 +113,9 @@ impl Branch {
     /// The position of the branch that a fork takes. Three can beat each other in a circle, so it is the one that the fewest beat.
     pub(super) fn best(all: &[Self]) -> usize {
         let losses = |own: &Self| all.iter().filter(|&other| other != own && other.beats(own)).count();
-        (0..all.len()).min_by_key(|&at| (losses(&all[at]), all[at].rank(), all[at].0[0])).expect("a fork has branches")
+        (0..all.len())
+            .min_by_key(|&at| (losses(&all[at]), all[at].rank(), all[at].way[0]))
+            .expect("a fork has branches")
     }
 }
 
@@ -110,17 +128,18 @@ impl PairRules {
         let bases = by.gap + i32::from(by.kmers) + self.k as i32 - 1 + doubt;
         let tie = mix(end.number() + by.neighbour.number()) % ((1 << TIE_BITS) / (1 + TOLD_ANCHORS as u64));
         let cost = (bases.max(1) as u64) << TIE_BITS | tie;
-        Route(std::array::from_fn(|at| match at.checked_sub(1).map(|at| beyond.0[at]) {
+        let way = std::array::from_fn(|at| match at.checked_sub(1).map(|at| beyond.0[at]) {
             None => by.neighbour.number() << COST_BITS | cost,
             Some(0) => 0,
             Some(word) => word + cost,
-        }))
+        });
+        Branch { way, doubt: doubt as u64 }
     }
 
     /// The route of an end that has [chosen](super::Verdict::choice) this connection, given what its neighbour has told.
     #[inline]
     pub fn route(&self, end: UnitigEnd, by: &Connection, beyond: Route) -> Route {
-        Route(*self.branch(end, by, beyond).0.first_chunk().expect("a branch is longer than a route"))
+        Route(*self.branch(end, by, beyond).way.first_chunk().expect("a branch is longer than a route"))
     }
 }
 
@@ -153,13 +172,20 @@ mod tests {
 
     /// A branch that enters by an end of its own, and meets all others after so many bases.
     fn way(entry: u64, bases: u64) -> Branch {
-        Route([entry << COST_BITS | 50 << TIE_BITS, 9 << COST_BITS | bases << TIE_BITS, 0, 0, 0])
+        Branch { way: [entry << COST_BITS | 50 << TIE_BITS, 9 << COST_BITS | bases << TIE_BITS, 0, 0, 0], doubt: 0 }
     }
 
     #[test]
     fn the_longer_way_is_taken_only_if_mates_can_have_skipped_the_difference() {
         let best = [30, 300, 5000].map(|more| Branch::best(&[way(1, 200), way(2, 200 + more)]));
         assert_eq!(best, [0, 1, 0]);
+    }
+
+    #[test]
+    fn a_way_straight_to_the_meeting_loses_if_it_lacks_a_short_unit() {
+        let straight = Branch { way: [9 << COST_BITS | 200 << TIE_BITS, 0, 0, 0, 0], doubt: 0 };
+        let best = |(more, doubt): (u64, u64)| Branch::best(&[straight, Branch { doubt, ..way(2, 200 + more) }]);
+        assert_eq!([(35, 0), (36, 0), (60, 60)].map(best), [0, 1, 0]);
     }
 
     #[test]

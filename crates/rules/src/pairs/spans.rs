@@ -2,11 +2,12 @@
 //!
 //! An extension finds its neighbour only if it holds a whole k-mer of it. In a dip, the extensions of the two sides often just
 //! overlap. Among subgenomes and repeats, an overlap alone would as often be another copy's, but one pair that *spans* the two ends settles
-//! that. So two open ends are joined if they have a span, and their [`Tip`]s overlap at a distance that suits it.
+//! that. So two open ends are joined if they have a span, and their [`Tip`]s overlap at a distance that suits it. The last anchor of a chain is
+//! often too short to hold a read of such a pair, so the one behind it [passes its spans on](Lead).
 //!
 //! Spans also show false joins. Where two copies share a stretch, and each has a dip on another side of it, the graph or an extension leads from
 //! one copy into the other. That leaves two ends open, whose mates lie in the middle of a chain. So a join is undone if an open end
-//! has spans to one of its ends, and none to any open end.
+//! has more spans to one of its ends than to all open ends.
 //!
 //! `journal/thin-samples.md` has the figures.
 
@@ -20,10 +21,8 @@ const LEAST_OVERLAP: usize = 8;
 /// An overlap may have one mismatch for so many bases, up to a limit.
 const BASES_PER_MISMATCH: usize = 20;
 const MOST_MISMATCHES: usize = 2;
-/// The most bases of such a join that rest on one read, unless the genome is mostly unique.
-const MOST_UNSURE: usize = 10;
-/// An error can put a read into a short anchor of another copy, and a fragment can be chimeric. So it takes so many fragments to undo
-/// a join, and to join such an anchor.
+/// An error can put a read into a short anchor of another copy. So it takes so many fragments to join one that is alone, and to undo a join
+/// by one.
 const SURE_FRAGMENTS: usize = 2;
 
 /// A pair whose reads point out of the ends of two anchors, as one of those sees it. Spans that are equal are copies of one fragment.
@@ -35,7 +34,30 @@ pub struct Span {
     pub distances: [u16; 2],
 }
 
+/// The open end that takes the spans of an end. That is the end itself, or the far end of the anchor that it is joined to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lead {
+    /// The open end.
+    pub open: UnitigEnd,
+    /// The bases between the two.
+    pub distance: u16,
+}
+
+/// A join that an open end has spans to.
+#[derive(Clone, Copy, Debug)]
+pub struct SpannedJoin {
+    /// Its ends. The spans are to the first.
+    pub ends: [UnitigEnd; 2],
+    /// Whether the anchor of the first [is short](PairRules::is_short).
+    pub is_short: bool,
+}
+
 impl Span {
+    /// The span as its other end sees it, once its own end is replaced by that of a lead.
+    pub fn turned(self, Lead { open, distance }: Lead) -> Self {
+        Self { neighbour: open, distances: [self.distances[1], self.distances[0] + distance] }
+    }
+
     /// The insert of the pair, less what lies between the two anchors.
     fn in_anchors(&self) -> i32 {
         self.distances.map(i32::from).iter().sum()
@@ -61,9 +83,35 @@ impl PairRules {
         (is_span, own.end, Span { neighbour: other.end, distances: [own, other].map(|it| -it.from_end as u16) })
     }
 
-    /// The overlap of two open ends that have these spans to each other, as the first sees it. They are without copies.
-    pub fn spanned_overlap(&self, inserts: &Inserts, [one, other]: [&Tip; 2], spans: &[Span]) -> Option<Overlap> {
-        let has_short_anchor = one.of_anchor.min(other.of_anchor) <= 2 * self.k;
+    /// Whether one or two substitutions could have made an anchor.
+    pub fn is_short(&self, anchor: Coverage) -> bool {
+        anchor.kmers <= 2 * self.k as u64
+    }
+
+    /// The lead of the end that is joined behind the anchor of an `open` end, at this gap. It has none if no pair reaches so far.
+    pub fn lead_behind(&self, inserts: &Inserts, open: UnitigEnd, anchor: Coverage, gap: i32) -> Option<Lead> {
+        let distance = u16::try_from((anchor.kmers + self.k as u64 - 1) as i64 + i64::from(gap)).ok()?;
+        (i32::from(distance) < inserts.longest).then_some(Lead { open, distance })
+    }
+
+    /// Whether a lead takes a span. It does not if the pair ends before the open end, or cannot reach beyond it.
+    pub fn takes_span(&self, inserts: &Inserts, lead: Lead, span: Span) -> bool {
+        lead.open.unitig() != span.neighbour.unitig()
+            && span.turned(lead).in_anchors() <= inserts.longest + self.k as i32
+    }
+
+    /// The overlap of two open ends that have these spans to each other, as the first sees it. They are without copies. The two
+    /// `are_of_chains` if the other end of each anchor is joined.
+    ///
+    /// Unless the genome is mostly unique, no base of the join rests on one read of one side.
+    pub fn spanned_overlap(
+        &self,
+        inserts: &Inserts,
+        [one, other]: [&Tip; 2],
+        are_of_chains: bool,
+        spans: &[Span],
+    ) -> Option<Overlap> {
+        let has_short_anchor = !are_of_chains && one.of_anchor.min(other.of_anchor) <= 2 * self.k;
         let suits = |&len: &usize| {
             let (gap, allowed) = (one.gap_to(other, len), (len / BASES_PER_MISMATCH).min(MOST_MISMATCHES));
             let fitting = || spans.iter().filter(|span| inserts.allows(span.in_anchors() + gap)).count();
@@ -72,28 +120,32 @@ impl PairRules {
         };
         let mut lens = (LEAST_OVERLAP..=one.bases.len().min(other.bases.len())).filter(suits);
         let len = lens.next().filter(|_| [one.stop, other.stop] == [Stop::OutOfReads; 2] && lens.next().is_none())?;
-        let most_unsure = if self.is_mostly_unique { usize::MAX } else { MOST_UNSURE };
+        let most_unsure = if self.is_mostly_unique { usize::MAX } else { 0 };
         Some(self.splice([one, other], len, most_unsure)).filter(|it| it.is_enough)
     }
 
-    /// Which of some `joins` an open end undoes, if it has no span to another open end. It has spans to the first end of each, and all
-    /// its `spans` are without copies. `behind` is the end that its anchor's other end is joined to.
+    /// Which of some `joins` an open end undoes, if its tip overlaps no other. Its `spans` are without copies, and `open` are the open ones
+    /// among their neighbours. `behind` is the end that its anchor's other end is joined to.
     ///
-    /// The other allele of a site is open beside a join too, so none is undone where there may be alleles.
+    /// The other allele of a site is open beside a join too, so none is undone where there may be alleles. In a mostly unique genome, one
+    /// fragment is more often chimeric than the sign of a false join.
     pub fn undone_join(
         &self,
-        anchor: Coverage,
-        behind: Option<UnitigEnd>,
+        (anchor, behind): (Coverage, Option<UnitigEnd>),
         spans: &[Span],
-        joins: &[[UnitigEnd; 2]],
+        open: &[UnitigEnd],
+        joins: &[SpannedJoin],
     ) -> Option<[UnitigEnd; 2]> {
         let spans_to = |end: UnitigEnd| spans.iter().filter(move |span| span.neighbour == end);
-        let joins = joins.iter().filter(|[end, _]| {
-            spans_to(*end).count() >= SURE_FRAGMENTS && behind.is_none_or(|behind| behind.unitig() != end.unitig())
+        let to_open = spans.iter().filter(|span| open.contains(&span.neighbour)).count();
+        let trusts_one = behind.is_some() && !self.is_short(anchor) && !self.is_mostly_unique;
+        let joins = joins.iter().filter(|&&SpannedJoin { ends: [end, _], is_short }| {
+            let least = if trusts_one && !is_short { 1 } else { SURE_FRAGMENTS };
+            spans_to(end).count() >= least.max(to_open + 1) && behind.is_none_or(|it| it.unitig() != end.unitig())
         });
         // The nearest anchor holds the most of its pairs.
-        let nearest = joins.max_by_key(|[end, _]| (spans_to(*end).map(Span::in_anchors).min(), end));
-        nearest.copied().filter(|_| !(self.may_be_heterozygous || anchor.has_alleles))
+        let nearest = joins.map(|it| it.ends).max_by_key(|&[end, _]| (spans_to(end).map(Span::in_anchors).min(), end));
+        nearest.filter(|_| !(self.may_be_heterozygous || anchor.has_alleles))
     }
 }
 
@@ -124,7 +176,7 @@ mod tests {
         let (ranges, sizes) = (vec![300..=500], Spectrum::default());
         let inserts =
             Inserts { ranges, longest: 500, inward_percent: 100, found_percent: 100, sizes, quartiles: [400; 3] };
-        let overlap = rules(k).spanned_overlap(&inserts, [&one, &other], spans);
+        let overlap = rules(k).spanned_overlap(&inserts, [&one, &other], false, spans);
         overlap.inspect(|it| assert_eq!(it.between, genome[100..100 + gap])).is_some()
     }
 
@@ -134,8 +186,8 @@ mod tests {
     }
 
     #[test]
-    fn few_bases_of_a_join_rest_on_one_read() {
-        assert_eq!([22, 23].map(|unsure| is_joined(41, 80, unsure, &[span(1, [150, 150])])), [true, false]);
+    fn no_base_of_a_join_rests_on_one_read() {
+        assert_eq!([12, 13].map(|unsure| is_joined(41, 80, unsure, &[span(1, [150, 150])])), [true, false]);
     }
 
     #[test]
@@ -149,11 +201,25 @@ mod tests {
 
     #[test]
     fn two_fragments_undo_the_nearest_join_unless_there_may_be_alleles() {
-        let joins = [[1, 2], [3, 4]].map(|ids| ids.map(|id| UnitigEnd::both(id)[1]));
+        let ends = [[1, 2], [3, 4]].map(|ids| ids.map(|id| UnitigEnd::both(id)[1]));
+        let joins = ends.map(|ends| SpannedJoin { ends, is_short: true });
         let spans = [span(1, [60, 70]), span(1, [70, 70]), span(3, [150, 140]), span(3, [160, 170])];
         let anchor = Coverage::new(100, 700);
-        let undone = [1, 3, 4].map(|count| rules(61).undone_join(anchor, None, &spans[..count], &joins));
-        assert_eq!(undone, [None, Some(joins[0]), Some(joins[1])]);
-        assert_eq!(rules(61).undone_join(Coverage { has_alleles: true, ..anchor }, None, &spans, &joins), None);
+        let undone = [1, 3, 4].map(|count| rules(61).undone_join((anchor, None), &spans[..count], &[], &joins));
+        assert_eq!(undone, [None, Some(ends[0]), Some(ends[1])]);
+        let with_alleles = Coverage { has_alleles: true, ..anchor };
+        assert_eq!(rules(61).undone_join((with_alleles, None), &spans, &[], &joins), None);
+        assert_eq!(rules(61).undone_join((anchor, None), &spans, &[ends[0][0]], &joins[1..]), None);
+    }
+
+    #[test]
+    fn one_fragment_undoes_a_join_only_between_long_anchors() {
+        let [end, next, behind] = [1, 2, 3].map(|id| UnitigEnd::both(id)[1]);
+        let undoes = |(kmers, is_short)| {
+            let (own, join) =
+                ((Coverage::new(kmers, 7 * kmers), Some(behind)), SpannedJoin { ends: [end, next], is_short });
+            rules(61).undone_join(own, &[span(1, [150, 150])], &[], &[join]).is_some()
+        };
+        assert_eq!([(123, false), (122, false), (123, true)].map(undoes), [true, false, false]);
     }
 }

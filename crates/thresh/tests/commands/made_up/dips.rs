@@ -17,7 +17,7 @@ impl Sample {
 fn sides_that_overlap_by_far_less_than_k_are_joined_unless_chance_explains_it() {
     let mut sample = Sample::new(1);
     let genome = sample.random(70_000);
-    for (piece, overlap) in [16, 17, 20, 23, 15, 13, 0].into_iter().enumerate() {
+    for (piece, overlap) in [16, 17, 20, 23, 13, 10, 0].into_iter().enumerate() {
         sample.read_to_its_ends(&genome[10_000 * piece..][..10_000 + overlap]);
     }
     sample.assemble("");

@@ -255,6 +255,17 @@ fn a_diploid_is_written_once_beside_a_contaminant_at_half_of_its_depth() {
 }
 
 #[test]
+fn a_contaminant_at_a_quarter_of_the_depth_does_not_pass_for_the_alleles_of_subgenomes() {
+    let mut sample = Sample::new(1);
+    let (genome, contaminant) = (sample.random(200_000), sample.random(50_000));
+    let other = sample.mutated(&genome, 95);
+    for (molecule, coverage) in [(&genome, 20), (&other, 20), (&contaminant, 10)] {
+        sample.read(molecule, coverage);
+    }
+    assert_near(&sample.assemble(""), "contig_bases", genome.len() + contaminant.len(), 0.15);
+}
+
+#[test]
 fn a_diploid_is_written_once_beside_a_contaminant_of_its_own_size() {
     for seed in 1..=3 {
         let mut sample = Sample::new(seed);

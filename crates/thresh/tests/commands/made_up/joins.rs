@@ -415,7 +415,7 @@ fn the_own_long_reads_of_an_inbred_sample_differ_from_it_only_by_their_errors() 
 }
 
 #[test]
-fn mates_that_leave_an_array_of_short_units_early_seldom_pass_for_an_allele() {
+fn mates_that_leave_an_array_of_short_units_early_do_not_pass_for_an_allele() {
     let (mut sample, mut lengths) = (Sample::new(1), (40..100).cycle());
     let (genome, probes) = sample.with_arrays(180, 2100, |it| it.random(lengths.next().unwrap()).repeat(4));
     for haplotype in [sample.mutated(&genome, 250), genome.clone()] {
@@ -423,5 +423,5 @@ fn mates_that_leave_an_array_of_short_units_early_seldom_pass_for_an_allele() {
     }
     sample.assemble("");
     let errors = sample.errors_of_distance(&genome, &probes);
-    assert!(errors.iter().filter(|&&it| it > 0).count() <= 3, "{errors:?}");
+    assert!(errors.iter().all(|&it| it == 0), "{errors:?}");
 }
