@@ -53,8 +53,6 @@ impl Audit {
             let are_telomeres = are_long && one.min(other) > TELOMERE_RATIO;
             let may_join =
                 self.territories.have_both(parts) || is_allowed && is_enough && !are_telomeres && flanks.touch(ends);
-            let may_be_rescued = plain > 0.04 && one * other < 2.0 && layout.setting.depth.is_ample();
-            let may_join = may_join || may_be_rescued && flanks.touch_clearly(ends);
             let score = if may_join { score } else { 0.0 };
             (Way { score, ends }, score > 0.0)
         }

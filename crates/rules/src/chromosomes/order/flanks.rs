@@ -117,19 +117,6 @@ impl Flank {
 impl Flanks<'_> {
     /// Whether those of two ends touch more than those of two chromosomes would. The lesser end comes first.
     pub fn touch(&mut self, ends: [End; 2]) -> bool {
-        // A long duplication reaches into the first two zones of one.
-        let [all, outer @ ..] = self.tallies(ends);
-        all.shows_join() && !outer.iter().any(Tally::refutes_join)
-    }
-
-    /// Whether that is so clear that it alone makes a join.
-    pub fn touch_clearly(&mut self, ends: [End; 2]) -> bool {
-        let Tally { found, if_apart, if_joined, variance } = self.tallies(ends)[0];
-        let deviation = (variance + (0.3 * if_apart).powi(2)).sqrt();
-        found - if_apart - 3.0 * deviation > 0.25 * (if_joined - if_apart)
-    }
-
-    fn tallies(&mut self, ends: [End; 2]) -> [Tally; 5] {
         for end in ends {
             self.known.entry(end).or_insert_with(|| Flank::new(self.layout, self.background, end, self.farthest));
         }
@@ -150,7 +137,9 @@ impl Flanks<'_> {
                 counted.for_each(|(tally, _)| tally.add(count, rates.map(|rate| rate * width * zone.0)));
             }
         }
-        tallies
+        // A long duplication reaches into the first two zones of one.
+        let [all, outer @ ..] = tallies;
+        all.shows_join() && !outer.iter().any(Tally::refutes_join)
     }
 }
 
