@@ -9,6 +9,7 @@ use foldhash::HashMap;
 
 use super::background::Background;
 use super::draft::Draft;
+use super::flanks::Touch;
 use super::layout::{Layout, Scaffold};
 use super::territories::Territories;
 use super::wings::Wings;
@@ -25,6 +26,16 @@ const CLEAR_SCORE: f64 = 0.35;
 const LEAST_SCORE: f64 = 0.02;
 /// The ends of two long scaffolds are telomeres if both touch the tips of others so many times as often as by chance.
 const TELOMERE_RATIO: f64 = 1.8;
+/// A way whose flanks alone speak for it is not made, but keeps this share of its score, and so can block another. It needs this
+/// score before the deductions, and ends whose figures for the tips have a smaller product than this.
+const RIVAL_SHARE: f64 = 0.1;
+const RIVAL_SCORE: f64 = 0.15;
+const RIVAL_TIPS: f64 = 2.0;
+/// One whose flanks hardly touch keeps this share, so that it is made only if nothing else fits. Between two territories, it needs
+/// this score, and an end that touches tips less often than this.
+const LAST_RESORT_SHARE: f64 = 0.01;
+const FAINT_SCORE: f64 = 0.2;
+const INNER_TIPS: f64 = 1.3;
 
 /// What is known of the scaffolds that have just been cut.
 pub(super) struct Audit {
@@ -51,10 +62,21 @@ impl Audit {
             let is_enough = plain >= CLEAR_SCORE || score >= LEAST_SCORE && layout.setting.depth.is_ample();
             let are_long = layout.lens_of(ends).iter().all(|&len| self.draft.is_chromosome(len));
             let are_telomeres = are_long && one.min(other) > TELOMERE_RATIO;
-            let may_join =
-                self.territories.have_both(parts) || is_allowed && is_enough && !are_telomeres && flanks.touch(ends);
-            let score = if may_join { score } else { 0.0 };
-            (Way { score, ends }, score > 0.0)
+            let (is_near, is_territory) =
+                (is_allowed && is_enough && !are_telomeres, self.territories.have_both(parts));
+            let may_rival = plain > RIVAL_SCORE && one * other < RIVAL_TIPS;
+            // The flanks of a weak join in one territory may lie across a gap, and need not touch.
+            let is_gap = is_territory && plain <= CLEAR_SCORE;
+            let is_asked = !is_gap && (is_near || is_territory || may_rival);
+            let may_be_faint = is_near && plain > FAINT_SCORE && one.min(other) < INNER_TIPS;
+            let (share, may_join) = match if is_asked { flanks.touch(ends) } else { Touch::No } {
+                _ if is_gap => (1.0, true),
+                Touch::Clear if is_near || is_territory => (1.0, true),
+                Touch::Clear => (RIVAL_SHARE, false),
+                touch if is_territory || touch == Touch::Faint && may_be_faint => (LAST_RESORT_SHARE, true),
+                _ => (0.0, false),
+            };
+            (Way { score: share * score, ends }, may_join && score > 0.0)
         }
     }
 }

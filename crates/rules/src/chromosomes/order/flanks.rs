@@ -22,13 +22,24 @@ const LOOSE_REACH_ENDS: f64 = 3000.0;
 const LOOSE_SCALES: [i64; 2] = [1, 3];
 /// Two zones count only if a true join would give them so many times their background.
 const TELLING_RATIO: f64 = 1.5;
-/// Flanks touch if their contacts exceed the background by this share of what a true join would add, by this share of that
+/// Flanks touch clearly if their contacts exceed the background by this share of what a true join would add, by this share of that
 /// background, and by so many standard deviations.
 const LEAST_SHARE: f64 = 0.2;
 const OVER_BACKGROUND: f64 = 0.6;
 const DEVIATIONS: f64 = 2.0;
+/// They touch faintly if the last two figures are these.
+const FAINTLY_OVER_BACKGROUND: f64 = 0.3;
+const FAINT_DEVIATIONS: f64 = 1.3;
 /// Without the first zones of either, they must not surely have less than this share.
 const REFUTING_SHARE: f64 = 0.3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Touch {
+    No,
+    /// As across the border of two compartments, or by chance.
+    Faint,
+    Clear,
+}
 
 /// The flanks that the ends of the scaffolds would have.
 pub(super) struct Flanks<'a> {
@@ -115,8 +126,8 @@ impl Flank {
 }
 
 impl Flanks<'_> {
-    /// Whether those of two ends touch more than those of two chromosomes would. The lesser end comes first.
-    pub fn touch(&mut self, ends: [End; 2]) -> bool {
+    /// How much more those of two ends touch than those of two chromosomes would. The lesser end comes first.
+    pub fn touch(&mut self, ends: [End; 2]) -> Touch {
         for end in ends {
             self.known.entry(end).or_insert_with(|| Flank::new(self.layout, self.background, end, self.farthest));
         }
@@ -139,7 +150,7 @@ impl Flanks<'_> {
         }
         // A long duplication reaches into the first two zones of one.
         let [all, outer @ ..] = tallies;
-        all.shows_join() && !outer.iter().any(Tally::refutes_join)
+        if outer.iter().any(Tally::refutes_join) { Touch::No } else { all.touch() }
     }
 }
 
@@ -164,9 +175,17 @@ impl Tally {
         }
     }
 
-    fn shows_join(&self) -> bool {
-        let share = LEAST_SHARE * (self.if_joined - self.if_apart);
-        self.found - self.if_apart > share.max(OVER_BACKGROUND * self.if_apart).max(DEVIATIONS * self.variance.sqrt())
+    fn touch(&self) -> Touch {
+        let excess = self.found - self.if_apart;
+        let exceeds =
+            |over: f64, deviations: f64| excess > (over * self.if_apart).max(deviations * self.variance.sqrt());
+        if exceeds(OVER_BACKGROUND, DEVIATIONS) && excess > LEAST_SHARE * (self.if_joined - self.if_apart) {
+            Touch::Clear
+        } else if exceeds(FAINTLY_OVER_BACKGROUND, FAINT_DEVIATIONS) {
+            Touch::Faint
+        } else {
+            Touch::No
+        }
     }
 
     fn refutes_join(&self) -> bool {
