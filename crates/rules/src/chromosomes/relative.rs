@@ -14,7 +14,13 @@ use super::seeds::{Seeding, Site};
 const THINNED_FROM_BASES: u64 = 1 << 20;
 /// The hits of a run are less than so many bases apart in the relative, plus a tenth of the piece's length.
 const LONGEST_GAP: u64 = 20_000;
-/// A run with so many bases in its hits places a piece, even if another has nearly as many.
+/// A transposon that the relative has elsewhere may have more hits than the true place. So runs are first compared by their *reach*, up
+/// to so many bases. A step from one hit to the next counts with at most so many.
+const FULL_REACH: u64 = 10_000;
+const LONGEST_STEP: u64 = 3_000;
+/// The stray hits in a homoeologue may reach as far as the true ones, but have less than one part in so many of their bases.
+const OVER_HOMOEOLOGUE: u64 = 5;
+/// A run of full reach with so many bases in its hits places a piece, even if another has nearly as many.
 const DECISIVE_BASES: u64 = 5_000;
 /// A second run shows a piece to disagree with the relative if it is longer than a transposon.
 const LEAST_DISAGREEING_BASES: u64 = 20_000;
@@ -125,9 +131,24 @@ struct Hit {
 struct Run<'a> {
     hits: &'a [Hit],
     bases: u64,
+    reach: u64,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    fn new(hits: &'a [Hit], k: u64) -> Self {
+        let step = |two: &[Hit]| (two[1].there - two[0].there).min(two[1].here.abs_diff(two[0].here)).min(LONGEST_STEP);
+        let reach = FULL_REACH.min(k + hits.windows(2).map(step).sum::<u64>());
+        Self { hits, bases: hits.iter().map(|it| it.bases).sum(), reach }
+    }
+
+    /// Whether it is clearly better than one that reaches no further.
+    fn beats(&self, rival: &Self) -> bool {
+        match rival.reach == FULL_REACH {
+            true => self.bases >= DECISIVE_BASES.min(2 * rival.bases),
+            false => self.reach >= FULL_REACH.min(2 * rival.reach) || self.bases >= OVER_HOMOEOLOGUE * rival.bases,
+        }
+    }
+
     fn middle(&self) -> Hit {
         self.hits[self.hits.len() / 2]
     }
@@ -139,8 +160,8 @@ impl Run<'_> {
     }
 }
 
-/// Places a piece by the seeds that it keeps. It goes where its heaviest run lies, if that has two hits that do not overlap, and
-/// twice the bases of any run elsewhere, and if a fair share of its seeds lie near that.
+/// Places a piece by the seeds that it keeps. It goes where its best run lies, if that has two hits that do not overlap and
+/// beats any run elsewhere, and if a fair share of its seeds lie near that.
 pub fn place(piece: &Range<Position>, shared: &mut [Shared], guides: &[Guide], kinship: Kinship) -> Option<Match> {
     let (k, len, mut covered) = (Seeding::for_relative().k as u64, piece.end - piece.start, 0);
     shared.sort_unstable();
@@ -156,14 +177,12 @@ pub fn place(piece: &Range<Position>, shared: &mut [Shared], guides: &[Guide], k
     let follows = |one: &Hit, next: &Hit| {
         (one.guide, one.is_reversed) == (next.guide, next.is_reversed) && next.there - one.there < gap
     };
-    let mut runs =
-        Vec::from_iter(hits.chunk_by(follows).map(|hits| Run { hits, bases: hits.iter().map(|it| it.bases).sum() }));
-    runs.sort_by_key(|run| Reverse(run.bases));
+    let mut runs = Vec::from_iter(hits.chunk_by(follows).map(|hits| Run::new(hits, k)));
+    runs.sort_by_key(|run| Reverse((run.reach, run.bases)));
     let (best, others) = runs.split_first()?;
     let Hit { guide, is_reversed, there: middle, .. } = best.middle();
     let is_elsewhere = |run: &&Run| run.middle().guide != guide || run.middle().there.abs_diff(middle) > 3 * len + gap;
-    let rival = others.iter().find(is_elsewhere).map_or(0, |run| run.bases);
-    let is_clear = best.bases >= 2 * rival || best.bases >= DECISIVE_BASES;
+    let is_clear = others.iter().find(is_elsewhere).is_none_or(|rival| best.beats(rival));
     // The stray hits in a homoeologue make runs too, but sparse ones.
     let disagrees =
         others.iter().filter(|run| is_elsewhere(run) || run.middle().is_reversed != is_reversed).any(|run| {
