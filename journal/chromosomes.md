@@ -100,7 +100,7 @@ A fit of the fold itself, as a part of the likelihood, would replace all these t
 
 ## What it will cost at full size
 
-This is scaled from 48 Mb on four nodes, and has not been measured. Placing sends about 150 GB, and ordering under 100. With the regions that is about 5,000 CPU s, or 20 to 30 s on 256 cores.
+[The run](hifi-and-hi-c-on-64-hosts.md) came later. This was scaled from 48 Mb on four nodes. Placing sends about 150 GB, and ordering under 100. With the regions that is about 5,000 CPU s, or 20 to 30 s on 256 cores.
 But **one node reads each compressed FASTA file,** at about 350 MB/s on a busy machine, which is 45 s for a relative of 16 Gb. Reading it during the assembly would remove that.
 Nothing of these stages is saved, so a fault repeats them. The contacts, 2 GB, would be the thing to save.
 
@@ -180,3 +180,42 @@ One `cereal` that was made afterwards went from 99.1/75.8/0.3 to 99.7/98.9/0.3 w
 Cutting such contigs out by their depth would be the thing to try. The heterozygous sample with HindIII stays bad, at 35/23/18.
 In yeast the right telomere of XV and the left one of XVI have 13 contacts within 250 kb, and true joins 13 to 18. No rule on those contacts can refuse the one and keep the others.
 The contigs of `cereal` from pairs cover 83.5% of it, and 0.18% is wrong within them, so 80% right is near their limit.
+
+[Flanks](flanks.md) have since taken most of those fusions away.
+
+## Runs by their reach
+
+On contigs of pairs of a fresh `cereal`, with a relative 2% away, thresh had 60.3/58.8/6.2 and RagTag 66.5/64.9/3.9. Only 0.6 of the 6.2 was homoeologous. The relative has exact copies
+of some kilobases elsewhere, as a transposon leaves them, and those have more hits than a true place that differs by up to 4%. So runs are now compared by how far they reach, up to 10 kb.
+
+| Trial | `cereal`, 2% | `cereal`, 0.3% | `plant`, 2% |
+|---|---|---|---|
+| By the bases in the hits | 60.3/58.8/6.24 | 77.5/76.0/1.66 | 77.8/74.1/3.80 |
+| Seeds of 31 bases; one in 8 | 62.2/60.8/4.89; 63.0/61.5/6.47 | 77.1/75.7/1.61; 77.9/76.5/1.67 | 78.2/74.6/3.65; 79.4/75.7/3.72 |
+| A margin of 1.3 for 2 | 63.7/62.0/8.68 | 77.6/76.2/1.71 | 82.0/77.8/5.65 |
+| By reach alone, with 5 kb as decisive | 70.4/68.8/4.89 | 77.3/75.9/1.84 | 84.0/79.7/4.23 |
+| With 10 kb | 68.0/66.6/3.80 | 76.9/75.5/1.75 | 81.9/78.1/3.09 |
+| Beyond 10 kb by bases again, since stray hits in a homoeologue can reach as far (kept) | 68.1/66.7/4.21 | 77.1/75.7/1.75 | 82.1/78.4/3.20 |
+
+These samples chose that rule. The benchmarks have a fresh one. RagTag had `-f 100 -e0`.
+
+| Sample | Distance | Pairs: thresh | RagTag | HiFi: thresh | RagTag |
+|---|---|---|---|---|---|
+| `plant`, 48 Mb | 0.3% | 90.8/87.9/3.49 | 84.6/81.8/3.31 | 95.4/94.4/4.36 | 95.3/94.4/4.36 |
+| | 1% | 88.8/85.9/2.63 | 82.6/79.8/2.98 | 99.2/97.0/0.49 | 97.0/97.0/0.45 |
+| | 2% | 82.1/78.4/3.20 | 74.1/70.8/5.79 | 98.4/97.7/1.35 | 98.3/97.6/1.30 |
+| `cereal`, 45 Mb | 0.3% | 77.1/75.7/1.75 | 73.2/71.8/1.61 | 99.8/99.8/0.04 | 98.6/98.6/0.04 |
+| | 1% | 73.2/71.9/2.59 | 70.7/69.3/2.36 | 99.8/99.8/0.04 | 98.6/98.6/0.04 |
+| | 2% | 68.1/66.7/4.21 | 66.5/64.9/3.87 | 99.7/99.7/0.04 | 98.6/98.6/0.04 |
+
+thresh took 0.9 to 1.4 CPU s, and RagTag 44 to 131, which is 45 to 140 times as much. thresh places more, and so up to 0.34 more goes wrong, as where it follows the relative's translocation.
+
+## After the run at 16 Gb
+
+- **The contacts are saved,** 16 bytes for each. Placing took 18 of the 28 s, and a fault during the other 10 no longer repeats it.
+- **One reader took 52 s for a relative in gzip.** About half of its time is inflating, so it now does that on its other threads, with the decoder of the reads. That has not been timed at full size.
+  Lending slices to other hosts would send 5 GB over the same one link, and reading during the assembly would not help `thresh scaffold`.
+- **A host without Hi-C joins `thresh scaffold`.** Whether a command names reads is no longer among the terms that the hosts must agree on. Such a host still refuses a job with saved reads of another kind, which success would delete.
+- **The simulator's FASTA files have one letter on each line.** With the smallest batches they are then read in slices, without more letters to send.
+- **`thresh plan` has that run's rates.** Hi-C sends 1.2 bytes and takes 15 ns for each base, and a relative 4.4 and 55.
+- **The truth at that size** comes from a landmark in each kilobase of the genome. Landmarks in arrays made 23 false misjoins in 21 Mb, until those that a contig has twice were dropped.

@@ -258,7 +258,7 @@ fn a_relative_takes_neither_a_homoeologue_nor_an_organelle_of_which_it_has_a_pie
 #[test]
 fn a_contig_does_not_follow_a_piece_of_which_the_relative_has_a_better_copy_elsewhere() {
     let mut sample = Sample::new(17, &[300_000, 200_000], 30_000..30_001);
-    let mut relative = sample.relative(0.04);
+    let mut relative = sample.relative(0.05);
     let copy = sample.chromosomes[0][100_000..108_000].to_vec();
     relative[1].1.splice(50_000..50_000, copy);
     let result = ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL);
