@@ -56,7 +56,7 @@ A territory had overruled the flanks. And a true join had 29 contacts for a back
 | The first rules | 76.2/64.0/1.02 | 53.5/42.2/1.95 |
 | Faint flanks are a last resort, and clear ones block it (kept) | 77.1/64.7/0.58 | 56.1/44.3/2.46 |
 | Clear flanks also make a join by themselves | 78.1/65.4/0.59 | 59.1/45.8/5.05 |
-| The first rules, with a stricter form of that (`TRIAL`), on the 16 | 76.6/64.3/0.78 for 76.9/64.6/0.65 | 56.2/43.3/3.24 |
+| The first rules, with a stricter form of that (`6f9e5465`), on the 16 | 76.6/64.3/0.78 for 76.9/64.6/0.65 | 56.2/43.3/3.24 |
 
 Cutting duplications out by their depth was not tried. `thresh scaffold` has no depths but those of Hi-C, which vary as much with the repeats in a contig.
 
