@@ -6,6 +6,7 @@
 //!    between the halves. Once all have come, each bucket joins what shares a link, and closes the other ends. Every link that is left has two ends.
 //! 2. The hash of a link gives it a priority. A row waits at whichever of its links has the higher one, is joined there, and goes on.
 //!    That sends each link's bucket two records, and no chain of messages is much longer than 3 log2 n for a row of n segments.
+//!    The same hash picks the member, so a row never returns to one that it has left, and the last joins of all long rows need no network.
 
 use std::collections::HashMap;
 
@@ -79,7 +80,7 @@ pub fn join_rows<S: Segment, const SHUFFLES: usize, const NUMBERS: usize>(
     let waiting = [(); BUCKETS].map(|()| Mutex::new(HashMap::<_, Row<S>, foldhash::fast::FixedState>::default()));
     let handle = |channels: &[Channel; SHUFFLES], (bucket, is_first): (Bucket, bool), outbox: &mut Outbox| {
         let mut go_on = |row: Row<S>| {
-            let [first, last] = row.links.map(|link| link.map(|it| (mix(it).rotate_left(32), it)));
+            let [first, last] = row.links.map(|link| link.map(|it| (mix(it), it)));
             match first.cmp(&last) {
                 std::cmp::Ordering::Equal => {
                     finish(channels, row.joined.expect("both halves are there"), first.is_some())
