@@ -174,6 +174,8 @@ impl Table {
             Some(lacks_most) => lacks_most,
             None => !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?,
         };
+        // A node of one thread cannot count while it sends.
+        let in_waves = in_waves && team.capacities().iter().any(|it| it.threads > 1);
         let shares = Vec::from_iter(team.shares().all().map(u64::from));
         let placement = placement::place(&inventories, &weights, &shares, if in_waves { &WAVE_OF_SHARD } else { &[0] });
         self.take_on(input, &plan, &placement)?;
