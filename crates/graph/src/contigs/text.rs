@@ -123,6 +123,17 @@ impl<'a> Text<'a> {
 
     /// The text of `contigs.tsv`.
     pub fn of_table(team: &Team, contigs: &'a Contigs, scale: DepthScale, options: &Options) -> Result<Self> {
+        Self::of_table_after(team, contigs, scale, options, || Ok(())).map(|it| it.0)
+    }
+
+    /// The same, by a ride on the first step of some `work`.
+    pub fn of_table_after<T>(
+        team: &Team,
+        contigs: &'a Contigs,
+        scale: DepthScale,
+        options: &Options,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<(Self, T)> {
         let row = |name, contig: Contig| Row {
             header: contig.header(name),
             gc_bases: contig.sequence.gc_bases(),
@@ -135,7 +146,9 @@ impl<'a> Text<'a> {
             all.merge(&more);
             all
         };
-        let table = scale.table(&team.all_reduce(parts.into_iter().fold(Spectrum::default(), merge), merge)?);
+        let (gc_contents, done) =
+            (team.reduce_later(parts.into_iter().fold(Spectrum::default(), merge), merge), work()?);
+        let table = scale.table(&gc_contents.get(team)?);
         let (names, is_first_node) = (Names::of_contigs(options), team.rank() == 0);
         Self::measured(team, contigs.chunks(), move |chunk, out| {
             if is_first_node && chunk == 0 {
@@ -143,6 +156,7 @@ impl<'a> Text<'a> {
             }
             contigs.for_each(chunk, |name, contig| table.write(out, &names, &row(name, contig)))
         })
+        .map(|text| (text, done))
     }
 }
 

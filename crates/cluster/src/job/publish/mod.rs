@@ -198,8 +198,9 @@ fn texts<'a>(
         texts.push((GRAPH, Text::of_graph(team, &finished.graph, contigs, options)?));
     }
     if let Some(alternates) = alternates {
-        texts.push((ALTERNATES, Text::of_alternates(team, alternates, contigs, options)?));
-        texts.push((TABLE, Text::of_table(team, contigs, finished.scale, options)?));
+        let place = || Text::of_alternates(team, alternates, contigs, options);
+        let (table, alternates) = Text::of_table_after(team, contigs, finished.scale, options, place)?;
+        texts.extend([(ALTERNATES, alternates), (TABLE, table)]);
     }
     if let Some(scaffolds) = ordered.and_then(|it| it.scaffolds.as_ref()) {
         texts.extend(chromosomes::texts(team, scaffolds)?);
