@@ -40,11 +40,16 @@ struct Worth {
 }
 
 impl Task {
+    /// The size of the inputs of some.
+    pub fn input_bytes(tasks: &[Self]) -> usize {
+        tasks.iter().flat_map(|it| &it.input).map(Bytes::len).sum()
+    }
+
     /// Whether the tasks of a grant that has taken so long to come would have been done sooner by their owner. With small inputs they never
     /// would: the grant has then waited for a processor, and has hardly used one.
     pub(crate) fn is_sooner_done(tasks: &[Self], waited: Duration) -> bool {
         let Some(Worth { elapsed, computing }) = tasks.first().and_then(|it| it.worth) else { return false };
-        let (count, bytes) = (tasks.len() as u32, tasks.iter().flat_map(|it| &it.input).map(Bytes::len).sum::<usize>());
+        let (count, bytes) = (tasks.len() as u32, Self::input_bytes(tasks));
         elapsed * count < waited && computing * count < MOST_TIME_TO_SEND_MIB.mul_f64(bytes as f64 / f64::from(1 << 20))
     }
 }
@@ -94,6 +99,8 @@ pub struct Plea {
     pub(crate) presence: Presence,
     /// Its room for inputs.
     pub(crate) bytes: usize,
+    /// The bytes a second at which the inputs of its last grant from this node have come.
+    pub(crate) rate: Option<f64>,
     /// The only tasks that it can do, ascending.
     pub(crate) batches: Option<Arc<[usize]>>,
 }
@@ -162,8 +169,8 @@ impl Backlog {
         Self { presence: presence.clone(), partners, ..self }
     }
 
-    /// Takes out the tasks that a partner is to do. A request of another pass gets none. Their inputs must be able to arrive, beside
-    /// as many for every other partner, before this node would have finished by itself.
+    /// Takes out the tasks that a partner is to do. A request of another pass gets none. Their inputs must be able to arrive before
+    /// this node would have finished by itself.
     pub fn answer(&self, plea: &Plea) -> Grant {
         let mut grant = Grant::default();
         self.state.send_if_modified(|State { tasks, taken, pack }| {
@@ -172,7 +179,7 @@ impl Backlog {
             // The threads are still at their latest tasks.
             let done = taken.saturating_sub(self.threads);
             grant.worth = (done > 0).then(|| self.worth(done));
-            let in_time = grant.worth.map_or(usize::MAX, |it| self.bytes_sent_during(it, tasks.len()));
+            let in_time = grant.worth.map_or(usize::MAX, |it| self.bytes_sent_during(it, tasks.len(), plea.rate));
             let (mut room, mut at) = (plea.bytes.min(in_time), tasks.len());
             while grant.numbers.len() < most && at > 0 {
                 at -= 1;
@@ -194,8 +201,12 @@ impl Backlog {
         Worth { elapsed: computing.div_f64(of_late), computing }
     }
 
-    /// The bytes that each partner can be sent while this node does so many tasks. A slow spell slows both alike.
-    fn bytes_sent_during(&self, worth: Worth, tasks: usize) -> usize {
+    /// The bytes that a partner can be sent while this node does so many tasks. Until their `rate` is known, the network is taken to
+    /// be costly, to serve all partners, and to be slowed by a spell as the tasks are.
+    fn bytes_sent_during(&self, worth: Worth, tasks: usize, rate: Option<f64>) -> usize {
+        if let Some(rate) = rate {
+            return (rate * worth.elapsed.as_secs_f64() * tasks as f64 / self.threads as f64) as usize;
+        }
         let mebibytes = worth.computing.div_duration_f64(MOST_TIME_TO_SEND_MIB) * tasks as f64 / self.threads as f64;
         ((mebibytes * f64::from(1 << 20)) as usize).checked_div(self.partners).unwrap_or(usize::MAX)
     }
@@ -243,7 +254,7 @@ mod tests {
     use super::*;
 
     fn plea(left: usize, threads: usize) -> Plea {
-        Plea { pass: 0, left, threads, presence: Presence(100), bytes: 10, batches: None }
+        Plea { pass: 0, left, threads, presence: Presence(100), bytes: 10, rate: None, batches: None }
     }
 
     #[test]
@@ -275,8 +286,9 @@ mod tests {
         let backlog = Backlog::new(0, 1, Vec::from_iter(0..12), Some(inputs)).of(&Arc::default(), 4);
         (0..2).for_each(|_| drop(backlog.take()));
         tokio::time::advance(MOST_TIME_TO_SEND_MIB).await;
-        let grant = || backlog.answer(&Plea { bytes: usize::MAX, ..plea(0, 1) }).numbers.len();
-        assert_eq!([(); 7].map(|()| grant()), [2, 2, 1, 1, 1, 0, 0]);
+        let grant = |rate| backlog.answer(&Plea { bytes: usize::MAX, rate, ..plea(0, 1) }).numbers.len();
+        assert_eq!([(); 7].map(|()| grant(None)), [2, 2, 1, 1, 1, 0, 0]);
+        assert_eq!([5e7, 1e8].map(|rate| grant(Some(rate))), [0, 1]);
     }
 
     #[test]

@@ -55,14 +55,10 @@ impl LatestBacklog {
             let grant = backlog.filter(|it| it.0 == epoch).map(|it| it.1.answer(&plea)).unwrap_or_default();
             let tasks =
                 if grant.has_inputs() { scheduler.offload(|| grant.into_tasks()).await } else { grant.into_tasks() };
-            tasks.inspect(|tasks| traffic.count_copied(bytes_of(tasks))).map_err(|error| error.to_string())
+            tasks.inspect(|tasks| traffic.count_copied(Task::input_bytes(tasks))).map_err(|error| error.to_string())
         };
         answer.get_or_init(grant).await.clone().map_or_else(Response::Later, Response::Tasks)
     }
-}
-
-fn bytes_of(tasks: &[Task]) -> usize {
-    tasks.iter().flat_map(|it| &it.input).map(|it| it.len()).sum()
 }
 
 /// One node's way to its partners in one epoch.
@@ -127,7 +123,7 @@ impl Broker for Partners {
             let request = Request::Steal { id, plea };
             match replicator.call(replicator.members[peer], &request).await {
                 Ok(Response::Tasks(tasks)) => {
-                    replicator.traffic.received.fetch_add(bytes_of(&tasks) as u64, Relaxed);
+                    replicator.traffic.received.fetch_add(Task::input_bytes(&tasks) as u64, Relaxed);
                     Ok(tasks)
                 }
                 other => {

@@ -112,7 +112,8 @@ impl Team {
         if let Some(broker) = broker {
             broker.publish(backlog.clone());
             let batches = (kind == TaskKind::OfBatch).then(|| broker.batches());
-            let plea = Plea { pass, left: 0, threads: self.threads, presence: self.presence(), bytes, batches };
+            let plea =
+                Plea { pass, left: 0, threads: self.threads, presence: self.presence(), bytes, rate: None, batches };
             let levels = partners.len() <= MOST_PARTNERS_TO_LEVEL_WITH;
             for rank in partners {
                 let (broker, backlog, granted) = (broker.clone(), backlog.clone(), granted.clone());
@@ -250,7 +251,7 @@ impl Asker {
     /// Gives `false` if it has stopped sooner, because the inputs came too slowly.
     async fn ask_until_refused(&self, plea: &Plea) -> Result<bool> {
         // The first request comes after an eighth, so that a partner in a slow spell is relieved soon.
-        let mut own_at_refusal = Some(self.backlog.left() * 7 / 6);
+        let (mut own_at_refusal, mut rate) = (Some(self.backlog.left() * 7 / 6), None);
         loop {
             if let Some(own) = own_at_refusal {
                 self.backlog.shrunk_to(if self.levels { own * 3 / 4 } else { 0 }).await;
@@ -264,8 +265,11 @@ impl Asker {
             let asked = Instant::now();
             let tasks = self
                 .broker
-                .ask(self.rank, Plea { left, presence: self.backlog.presence.read(), ..plea.clone() })
+                .ask(self.rank, Plea { left, presence: self.backlog.presence.read(), rate, ..plea.clone() })
                 .await?;
+            if let bytes @ 1.. = Task::input_bytes(&tasks) {
+                rate = Some(bytes as f64 / asked.elapsed().as_secs_f64());
+            }
             let is_wasteful = plea.bytes > 0 && Task::is_sooner_done(&tasks, asked.elapsed());
             tracing::trace!(from = self.rank, left, granted = tasks.len(), waited = ?asked.elapsed(), is_wasteful);
             own_at_refusal = tasks.is_empty().then_some(own);
