@@ -121,11 +121,6 @@ impl UnitigGraph {
         Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, layout, sources)?), kept: Vec::new() })
     }
 
-    /// Another handle on the same unitigs.
-    pub fn without_kept(&self) -> Self {
-        Self { unitigs: self.unitigs.clone(), kept: Vec::new() }
-    }
-
     /// Rebuilds a graph from all its [saved portions](Self::portion). Each node reads any share of those, which
     /// it numbers from 0 to `count`. The unitigs get the same ids as before, even if the team is of another size.
     pub fn restore(

@@ -137,11 +137,6 @@ impl Team {
         broker.iter().find(|it| !it.partners(TaskKind::OfBatch).is_empty()).map_or(own, |it| it.batches().len())
     }
 
-    /// Whether tasks that any node can do may move. It is the same on all nodes.
-    pub fn shares_portable_tasks(&self) -> bool {
-        self.sharing.broker.read().iter().any(|it| !it.partners(TaskKind::Portable).is_empty())
-    }
-
     /// A checksum of the tasks that this node has brought to all passes so far, less those that it has done. After the passes, the
     /// wrapping sum over the team is zero.
     pub fn task_balance(&self) -> u64 {

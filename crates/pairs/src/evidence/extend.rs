@@ -9,11 +9,10 @@ use thresh_shuffle::{Record, RecordList, Word, all_to_all};
 
 use super::consensus::Extender;
 use super::extensions::{Changes, Evidence, Extension, extended};
-use super::first_pass::{SharedExtensions, extend_bucket};
 use super::memo::ExtensionMemo;
 use super::paths::Pass;
 use super::read::Read;
-use super::recruit::Recruiter;
+use super::recruit::{Recruiter, Recruits};
 use super::wanted::WantedEnds;
 use crate::end_lists::EndLists;
 use crate::setting::{END_BITS, Setting};
@@ -126,10 +125,6 @@ impl<'a> Evidence<'a> {
         }
         let recruits = recruiter.recruit_all(team)?;
         on_recruited();
-        if team.shares_portable_tasks() && !pass.store.is_under_churn() {
-            let extensions = SharedExtensions::make(team, setting, &recruits, memo)?;
-            return self.run_pass::<W>(team, pass, ends, None, |bucket, _, _| extensions.take(bucket));
-        }
         self.run_pass::<W>(team, pass, ends, Some(memo), |bucket, unitigs, _| {
             extend_bucket(team, setting, &recruits, (bucket, unitigs))
         })
@@ -180,6 +175,29 @@ impl<'a> Evidence<'a> {
             Ok(extend_open_ends(setting, unitigs, &lists, &supplied))
         })
     }
+}
+
+/// Gives the first [`NewExtension`](super::extensions::NewExtension)s of one of this node's buckets. No task on the graph takes longer.
+fn extend_bucket(
+    team: &Team,
+    setting: Setting,
+    recruits: &Recruits,
+    (bucket, unitigs): (usize, &UnitigBucket),
+) -> Result<Vec<Word>> {
+    let (ids, mut new) = (&setting.graph.ids().of_local_bucket(bucket), Vec::new());
+    let tally = recruits.sort(team, bucket, ids, |by_end| {
+        let (mut extender, mut reads) = (Extender::new(setting.inserts), Vec::new());
+        for (place, end) in ids.clone().flat_map(UnitigEnd::both).enumerate() {
+            by_end.list(place, &mut reads);
+            if !reads.is_empty() {
+                let anchor = unitigs.get(end.unitig());
+                let caller = setting.rules.caller(anchor.corrected(setting.rules));
+                (end, extender.extend(anchor.towards(end), &reads, caller).borrowed()).write(&mut new);
+            }
+        }
+    })?;
+    tally.came_out(setting.totals);
+    Ok(new)
 }
 
 /// Extends the open ends of one bucket with what they have been `supplied`, which is in their order. Gives the records of the

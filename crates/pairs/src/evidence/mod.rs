@@ -7,7 +7,6 @@
 mod consensus;
 mod extend;
 mod extensions;
-mod first_pass;
 mod memo;
 mod paths;
 mod pileup;

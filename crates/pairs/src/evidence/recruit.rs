@@ -104,13 +104,6 @@ fn index_by_end(records: &[Word], ids: &Range<UnitigId>, tally: &mut Tally) -> V
 pub(super) struct ReadsByEnd<'a>(&'a [Word], &'a [u32]);
 
 impl<'a> ReadsByEnd<'a> {
-    /// Sorts the records of some reads of the unitigs with these ids, and gives their tally.
-    pub fn lend(records: &[Word], ids: &Range<UnitigId>, visit: impl FnOnce(ReadsByEnd)) -> Tally {
-        let mut tally = Tally::default();
-        visit(ReadsByEnd(records, &index_by_end(records, ids, &mut tally)));
-        tally
-    }
-
     /// Lists those of the end that has this place in the bucket.
     #[inline]
     pub fn list(&self, place: usize, reads: &mut Vec<Read<'a>>) {
@@ -212,8 +205,8 @@ impl Recruits {
             }
             return Ok(tally);
         }
-        let mut records = Vec::new();
-        self.copy_to(bucket, &mut records)?;
+        let mut records = Vec::with_capacity(words);
+        self.buckets.scan(bucket, |more| records.extend_from_slice(more))?;
         let index = index_by_end(&records, ids, &mut tally);
         visit(ReadsByEnd(&records, &index));
         if reservation.is_some() && !team.pool().is_short() {
@@ -243,17 +236,6 @@ impl Recruits {
             are_wanted[read.place_in(ids)]
         })?;
         visit(ReadsByEnd(&records, &index_by_end(&records, ids, &mut Tally::default()))).map(|()| tally)
-    }
-
-    /// The size of the reads of a bucket that has not been sorted.
-    pub(super) fn bytes_in(&self, bucket: usize) -> usize {
-        self.buckets.words_in(bucket) * size_of::<Word>()
-    }
-
-    /// Appends their records to a list.
-    pub(super) fn copy_to(&self, bucket: usize, out: &mut Vec<Word>) -> Result<()> {
-        out.reserve_exact(self.buckets.words_in(bucket));
-        Ok(self.buckets.scan(bucket, |more| out.extend_from_slice(more))?)
     }
 
     /// Copies some of the reads of one bucket.
