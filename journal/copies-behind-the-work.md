@@ -43,4 +43,6 @@ The guess had been that small frames wait behind the copies. They do not: the pa
 - **The graph is indexed while its copies travel,** in a phase of its own. The team then waits for the second copy, which takes half of the bytes, and deletes the earlier checkpoints. It waits for the third before it recruits.
   Not waiting at all would break the promise above, that a loss as the reads are placed does not cost the cleaning.
 
+That leisure was too long for a slow host, and [now has a limit](known-waits.md).
+
 A host that is lost in the first second or two after cleaning still costs that again, as it did while the team waited. Two hosts that are lost before the third copy has arrived may now take the graph with them, and the piles are gone by then.

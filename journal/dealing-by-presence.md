@@ -73,7 +73,7 @@ the calm run had the more crowded time. Runs that began together give **1.8**, f
 The steps that move did get shorter: recruiting took 3.0 s for 4.2. But which step meets the straggler decides more than that.
 
 On 64 real hosts `9d3bc7ae` took 46.7 and 49.8 s, and the release 51.9. Cleaning and indexing took 5.4 and 6.1 s, where `910694a6` had taken 8.9 on slower hosts, and no step waited for the copies of a supplement.
-Whether dealing anew gains anything on real hosts has not been measured. If it does not, it should go: it is one call in each of six places.
+Whether dealing anew gains anything on real hosts has not been measured. If it does not, it should go: it is one call in each of six places. [It has gone since](known-waits.md).
 
 **What stands in the way.** Extending takes 2.3 s for a calm 1.5, and spelling 1.6 for 1.0. Their state is with the owners of the graph, and a spell begins after any deal. Reading takes 4.4 s for 1.8, with the early scatter.
 
