@@ -5,8 +5,8 @@ Of its 80 s, 9.4 passed after the last host had reached a barrier. Pairs of figu
 
 ## The question for real hosts
 
-One machine has no costly network, so it cannot show whether the waits below are gone, or whether moving a task pays. Sixty hosts of 4 cores are the fewest that
-relay their remainders with some margin, and each gets the full job's load. The old build and the new one run in turn, and switches turn single changes off.
+One machine has no costly network, so it cannot show whether the waits below are gone, or whether moving a task pays. The tail grows with the team, so 96 hosts of 4 cores are
+taken, and each gets the full job's load. The old build and the new one run in turn, and switches turn single changes off.
 
 ## The waits
 
@@ -18,11 +18,10 @@ relay their remainders with some margin, and each gets the full job's load. The 
 | The last of counting | 2.2 in the second run | Probably a host that had asked for shards. Four partners could each be granted 24 MB by a host that sends 45 MB/s, and would have counted them in half a second | A grant must be able to arrive before its owner would have finished |
 | The early scatter stopped after 0.4 s on most hosts | Up to 1.5, guessed | Presence was compared with a third, but it falls that low on any host that sends | A host stops once it has received twice what it has sent |
 | Answering the marks | 1.9, 1.5, for a median of 0.8 | Dealing anew gave some hosts a fifth bucket for their four threads | Nothing is dealt anew |
-| Sorting the scaffolds | 0.9, 0.6 | They have nearly the order of the contigs, so none would move. But the shares had changed, and each host sent its 15 MB over one link | The same |
 
 The causes were read from the code and the figures of the steps. Only the first two are certain.
 
-**Dealing anew is gone** (`8d5eb8b8`). It [never showed a gain](dealing-by-presence.md), took three steps, and explains two of these rows. Presence still steers shared passes and the root of a reduction.
+**Dealing anew is gone** (`8d5eb8b8`). It [never showed a gain](dealing-by-presence.md), took three steps, and explains the last of these rows. Presence still steers shared passes and the root of a reduction.
 
 **A wrong first rule for grants.** It took a MiB to cost 5 ms, as on the hosts of the trace (`767b03a5`). Over loopback that refused useful grants, and the moving straggler took 82 s for 76.
 Now only a partner's first grant is sized so, and each later one by the rate at which the last has come.
