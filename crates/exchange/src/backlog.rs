@@ -15,6 +15,9 @@ use crate::{Interrupted, Interrupter, Presence};
 
 /// A grant has at most so many tasks for each thread of its receiver, which may turn slow and cannot pass them on.
 const MOST_TASKS_PER_THREAD: usize = 8;
+/// But requests and answers queue behind the messages for a slow host, which would then give away little. So a grant may have that many
+/// for each such time that the last answer has taken, up to so many times.
+const LONG_WAIT: (Duration, f64) = (Duration::from_millis(50), 6.0);
 /// The processor time that sending costs a host whose network runs through its own cores.
 const MOST_TIME_TO_SEND_MIB: Duration = Duration::from_millis(5);
 /// A node whose threads are slower than this beside a partner's is granted nothing.
@@ -99,6 +102,9 @@ pub struct Plea {
     pub(crate) presence: Presence,
     /// Its room for inputs.
     pub(crate) bytes: usize,
+    /// How long the last answer from this node has taken.
+    #[serde(default)]
+    pub(crate) waited: Duration,
     /// The bytes a second at which the inputs of its last grant from this node have come.
     pub(crate) rate: Option<f64>,
     /// The only tasks that it can do, ascending.
@@ -224,7 +230,9 @@ impl Backlog {
         let theirs = if has_inputs { plea.left * 5 / 4 + plea.threads / 2 } else { plea.left };
         let lead = left as f64 * their_speed - theirs as f64 * own_speed;
         let tasks = 2.0 * lead / (3.0 * (own_speed + their_speed));
-        (if plea.left == 0 { tasks.ceil() } else { tasks } as usize).min(MOST_TASKS_PER_THREAD * plea.threads)
+        let usual_grants = plea.waited.div_duration_f64(LONG_WAIT.0).clamp(1.0, LONG_WAIT.1) as usize;
+        (if plea.left == 0 { tasks.ceil() } else { tasks } as usize)
+            .min(usual_grants * MOST_TASKS_PER_THREAD * plea.threads)
     }
 
     /// Takes out the next task for this node itself.
@@ -254,7 +262,16 @@ mod tests {
     use super::*;
 
     fn plea(left: usize, threads: usize) -> Plea {
-        Plea { pass: 0, left, threads, presence: Presence(100), bytes: 10, rate: None, batches: None }
+        Plea {
+            pass: 0,
+            left,
+            threads,
+            presence: Presence(100),
+            bytes: 10,
+            waited: Duration::ZERO,
+            rate: None,
+            batches: None,
+        }
     }
 
     #[test]
@@ -289,6 +306,14 @@ mod tests {
         let grant = |rate| backlog.answer(&Plea { bytes: usize::MAX, rate, ..plea(0, 1) }).numbers.len();
         assert_eq!([(); 7].map(|()| grant(None)), [2, 2, 1, 1, 1, 0, 0]);
         assert_eq!([5e7, 1e8].map(|rate| grant(Some(rate))), [0, 1]);
+    }
+
+    #[test]
+    fn a_partner_whose_answers_come_slowly_is_granted_more_at_once() {
+        let backlog = Backlog::new(0, 1, Vec::from_iter(0..1000), None);
+        let grant =
+            |waited| backlog.answer(&Plea { waited: Duration::from_millis(waited), ..plea(0, 1) }).numbers.len();
+        assert_eq!([0, 60, 160, 9000].map(grant), [8, 8, 24, 48]);
     }
 
     #[test]

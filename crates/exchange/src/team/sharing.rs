@@ -17,6 +17,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use thresh_pool::{Priority, Reservation};
@@ -31,7 +32,7 @@ use crate::{Interrupter, Result};
 /// With more partners than this, a node asks only when it has run out of tasks. There are then enough to share a slow one's work.
 const MOST_PARTNERS_TO_LEVEL_WITH: usize = 4;
 /// A grant may always have so many bytes of inputs, if the pool has a byte for so many of its own.
-const GRANT_BYTES: usize = 4 << 20;
+const GRANT_BYTES: usize = 16 << 20;
 const POOL_PER_GRANT_BYTE: u64 = 256;
 
 /// Who can do a task.
@@ -112,8 +113,16 @@ impl Team {
         if let Some(broker) = broker {
             broker.publish(backlog.clone());
             let batches = (kind == TaskKind::OfBatch).then(|| broker.batches());
-            let plea =
-                Plea { pass, left: 0, threads: self.threads, presence: self.presence(), bytes, rate: None, batches };
+            let plea = Plea {
+                pass,
+                left: 0,
+                threads: self.threads,
+                presence: self.presence(),
+                bytes,
+                waited: Duration::ZERO,
+                rate: None,
+                batches,
+            };
             let levels = partners.len() <= MOST_PARTNERS_TO_LEVEL_WITH;
             for rank in partners {
                 let (broker, backlog, granted) = (broker.clone(), backlog.clone(), granted.clone());
@@ -246,7 +255,7 @@ impl Asker {
     /// Gives `false` if it has stopped sooner, because the inputs came too slowly.
     async fn ask_until_refused(&self, plea: &Plea) -> Result<bool> {
         // The first request comes after an eighth, so that a partner in a slow spell is relieved soon.
-        let (mut own_at_refusal, mut rate) = (Some(self.backlog.left() * 7 / 6), None);
+        let (mut own_at_refusal, mut waited, mut rate) = (Some(self.backlog.left() * 7 / 6), Duration::ZERO, None);
         loop {
             if let Some(own) = own_at_refusal {
                 self.backlog.shrunk_to(if self.levels { own * 3 / 4 } else { 0 }).await;
@@ -260,13 +269,14 @@ impl Asker {
             let asked = Instant::now();
             let tasks = self
                 .broker
-                .ask(self.rank, Plea { left, presence: self.backlog.presence.read(), rate, ..plea.clone() })
+                .ask(self.rank, Plea { left, presence: self.backlog.presence.read(), waited, rate, ..plea.clone() })
                 .await?;
+            waited = asked.elapsed();
             if let bytes @ 1.. = Task::input_bytes(&tasks) {
-                rate = Some(bytes as f64 / asked.elapsed().as_secs_f64());
+                rate = Some(bytes as f64 / waited.as_secs_f64());
             }
-            let is_wasteful = plea.bytes > 0 && Task::is_sooner_done(&tasks, asked.elapsed());
-            tracing::trace!(from = self.rank, left, granted = tasks.len(), waited = ?asked.elapsed(), is_wasteful);
+            let is_wasteful = plea.bytes > 0 && Task::is_sooner_done(&tasks, waited);
+            tracing::trace!(from = self.rank, left, granted = tasks.len(), ?waited, is_wasteful);
             own_at_refusal = tasks.is_empty().then_some(own);
             match (tasks.is_empty(), left, own) {
                 (true, 0, _) => return Ok(true),
