@@ -29,7 +29,7 @@ use super::input::Input;
 use super::placement::{self, Inventory, ShardSource};
 use super::quarters::{runs_of, stretches_in};
 use super::sample::PlanSampler;
-use super::waves::WAVE_OF_SHARD;
+use super::waves::{WAVE_OF_SHARD, are_of_use};
 use crate::reads::lengths_of;
 use crate::regroup::{Hop, Sender, sent_batches};
 use crate::sample_memo::SampleMemo;
@@ -41,6 +41,9 @@ const HAS_READ: u64 = u64::MAX;
 /// A member stops once it has received so many times what it has sent, and so many bytes more. It is then slower than most, and needs
 /// its processors to receive. Others can scatter its batches later. Its presence would not tell, since that falls on every busy host.
 const MOST_LAG: (u64, u64) = (2, 32 << 20);
+/// A team that can count beside its waves scatters at most this part of its batches early. More would slow the late readers, leave nothing
+/// to count beside, and take the memory that the piles would have used first. See `journal/known-waits.md`.
+const MOST_BEFORE_WAVES: f64 = 0.45;
 
 /// What a member needs to begin early. The whole team must call each method.
 pub struct EarlyStart<'a> {
@@ -163,7 +166,7 @@ impl EarlyStart<'_> {
         let batches = ((so_far.batches as f64 * so_far.scale) as usize).max(1);
         let hop = Arc::new(Hop::new(self.team, batches, &Vec::from_iter(0..batches), shares));
         let send = |sender: &mut Sender, batch: &Batch, post: &Post| sender.send(self.team, &hop, batch, post);
-        Ok(HeadStart { sent: self.send_while_others_read(&hop, Sender::default, send)?, work: Work::Hop(hop) })
+        Ok(HeadStart { sent: self.send_while_others_read(&hop, 1.0, Sender::default, send)?, work: Work::Hop(hop) })
     }
 
     /// Scatters this member's batches, for as long as others are reading. `shares` are those of the shards.
@@ -186,9 +189,10 @@ impl EarlyStart<'_> {
         });
         let scatter = Arc::new(Scatter { bins: bins.collect(), plan: Arc::new(plan), traffic: (0, 0) });
         let (Scatter { plan, bins, .. }, before) = (&*scatter, team.gauges().sent());
+        let most = if are_of_use(team) { MOST_BEFORE_WAVES } else { 1.0 };
         let sent = with_width!(plan.k(), W => {
             let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), Vec::new());
-            self.send_while_others_read(&scatter, tools, |(cutter, counter, spans, clipped), batch, post| {
+            self.send_while_others_read(&scatter, most, tools, |(cutter, counter, spans, clipped), batch, post| {
                 let whole = batch.stretches(spans);
                 for quarters in runs_of(0, whole, plan.k()) {
                     let part = stretches_in(whole, &quarters, plan.k(), clipped);
@@ -208,9 +212,11 @@ impl EarlyStart<'_> {
     }
 
     /// Sends this member's batches, as soon as it has read them all, until the late members have finished too. That is one step.
+    /// `most` is the greatest fraction of them to send.
     fn send_while_others_read<T: Send>(
         &self,
         sink: &Arc<impl Sink + 'static>,
+        most: f64,
         tools: impl Fn() -> T + Sync,
         send: impl Fn(&mut T, &Batch, &Post) -> Result<()> + Sync,
     ) -> Result<Vec<usize>> {
@@ -224,7 +230,7 @@ impl EarlyStart<'_> {
                 (0..team.size()).try_for_each(|rank| post.send(rank, HAS_READ, &[]))?;
                 post.flush();
             }
-            team.for_each(batches, tools, |tools, index| {
+            team.for_each((batches as f64 * most).ceil() as usize, tools, |tools, index| {
                 if arrivals.still_reading.load(Relaxed) == 0 || lags() {
                     return Ok(());
                 }

@@ -16,7 +16,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use thresh_exchange::{Interrupted, Post, Result};
+use thresh_exchange::{Interrupted, Post, Result, Team};
 use thresh_pool::Buckets;
 use thresh_table::Plan;
 
@@ -29,6 +29,11 @@ pub(super) const WAVES: usize = 6;
 pub(super) const WAVE_OF_SHARD: [usize; 12] = [0, 1, 2, 0, 3, 4, 0, 1, 2, 0, 3, 5];
 /// One thread in this many sends. The connections' own threads and the kernel need cores too.
 const THREADS_PER_SENDER: usize = 4;
+
+/// Whether a team could count while it sends, which nodes of one thread cannot.
+pub(super) fn are_of_use(team: &Team) -> bool {
+    team.capacities().iter().any(|it| it.threads > 1)
+}
 
 /// A message as it is held: its receiver, its tag and its bytes.
 type HeldMessage<'a> = (usize, u64, &'a [u8]);

@@ -21,7 +21,7 @@ use super::notes::Notes;
 use super::placement::{self, InboxInventory, Inventory, ShardSource};
 use super::scatter::{self, Deliveries};
 use super::seal::{Sealed, Sealer};
-use super::waves::WAVE_OF_SHARD;
+use super::waves::{self, WAVE_OF_SHARD};
 use super::{pace, sample, saved};
 use crate::checkpoint::digest;
 use crate::context::Context;
@@ -174,8 +174,7 @@ impl Table {
             Some(lacks_most) => lacks_most,
             None => !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?,
         };
-        // A node of one thread cannot count while it sends.
-        let in_waves = in_waves && team.capacities().iter().any(|it| it.threads > 1);
+        let in_waves = in_waves && waves::are_of_use(team);
         let shares = Vec::from_iter(team.shares().all().map(u64::from));
         let placement = placement::place(&inventories, &weights, &shares, if in_waves { &WAVE_OF_SHARD } else { &[0] });
         self.take_on(input, &plan, &placement)?;
