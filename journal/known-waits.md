@@ -1,12 +1,9 @@
-# The known waits, and thirty steps fewer
+# The known waits, and fewer steps
 
 **The problem.** [The full job](second-stages-on-240-hosts.md) took 81 and 86 s in 183 steps, and all that follows counting was no faster than the release.
 Of its 80 s, 9.4 passed after the last host had reached a barrier. Pairs of figures below are for its two runs.
 
-## The question for real hosts
-
-One machine has no costly network, so it cannot show whether the waits below are gone, or whether moving a task pays. The tail grows with the team, so 96 hosts of 4 cores are
-taken, and each gets the full job's load. The old build and the new one run in turn, and switches turn single changes off.
+**The steps fell to 156, but no gain in time has been shown.** On 96 real hosts the job took 60 to 63 s for 59 to 67, which is within the noise.
 
 ## The waits
 
@@ -16,7 +13,7 @@ taken, and each gets the full job's load. The old build and the new one run in t
 | In recruiting | 2.1 in the second run | A slow host did not *begin* to recruit until its third copy had arrived, at the same pace | It waits at the end of that exchange, and no copy gives way for more than 2 s |
 | A loss in spelling repeated 11 s | | Likewise, one slow host kept the extensions from being whole | The same 2 s |
 | The last of counting | 2.2 in the second run | Probably a host that had asked for shards. Four partners could each be granted 24 MB by a host that sends 45 MB/s, and would have counted them in half a second | A grant must be able to arrive before its owner would have finished |
-| The early scatter stopped after 0.4 s on most hosts | Up to 1.5, guessed | Presence was compared with a third, but it falls that low on any host that sends | A host stops once it has received twice what it has sent |
+| The early scatter stopped after 0.4 s on most hosts | Up to 1.5, guessed | Presence was compared with a third, but it falls that low on any host that sends | A host stops once it has received twice what it has sent, or has sent 45% of its batches |
 | Answering the marks | 1.9, 1.5, for a median of 0.8 | Dealing anew gave some hosts a fifth bucket for their four threads | Nothing is dealt anew |
 
 The causes were read from the code and the figures of the steps. Only the first two are certain.
@@ -30,7 +27,7 @@ Now only a partner's first grant is sized so, and each later one by the rate at 
 
 | Change | Steps that the full job loses |
 |---|---|
-| The last passes of cleaning are rounds of one step, among the nodes that they concern | About 17 |
+| The last passes of cleaning are rounds of one step, among the nodes that they concern | About 17, projected |
 | Riders also travel with an exchange: the survey of depths, the sizes for the search, the histogram for the sort, and the GC of the table | 4 |
 | Nothing is dealt anew | 3 |
 | Copies are waited for at the end of an exchange | 2 |
@@ -42,6 +39,44 @@ A step is taken so only if it concerns no more ends than the team has nodes. The
 
 A crew's rows now move through its members in one direction, since one hash gives a link both its turn and its member. The last joins of a row of thousands then need no network. The three crews with such rows
 took 0.2 to 0.6 s each, and those with short rows 0.1.
+
+## On 96 real hosts
+
+**The question** was whether the waits are gone and whether moving a task pays, which one machine cannot show, since its network costs nothing. The hosts had 4 cores and the full job's load each: `plant` at 6.4 Gb, with seed 27041.
+Both builds were without link-time optimization. The new one is `02971f13` with the changes above, so it has other work on bytes too. It had no limit of 45% yet. Switches turned changes off.
+The runs took turns, and all gave the same contigs. Four are `waits-096-*` in `bench/results`.
+
+| Build | Seconds | Steps | Tail | Sent early | From ingest to counting | Index | Recruit | Extend | Spell |
+|---|---|---|---|---|---|---|---|---|---|
+| `7ac1799a` | 65.5, 58.9, 67.2 | 184 | 16, 12, 17 | 27, 33, 30% | 28.3, 27.0, 27.2 | 2.2, 2.0, 2.5 | 5.3, 3.1, 3.8 | 10.1, 6.0, 11.2 | 6.3, 5.3, 6.1 |
+| New | 63.0, 62.8, 60.0 | 156 | 15, 17, 15 | 88, 94, 54% | 29.9, 28.7, 25.7 | 1.8, 2.7, 4.4 | 5.6, 4.5, 2.8 | 6.6, 6.8, 7.7 | 5.4, 4.7, 4.3 |
+| Nobody stops sending early, and no shard moves | 62.9, 62.8 | 156 | 19, 17 | 99, 98% | 33.2, 29.1 | 1.9, 2.5 | 3.1, 3.8 | 6.4, 7.6 | 5.1, 5.1 |
+| Nothing is sent early, extensions move, and grants and leisure have no limit | 67.7, 65.5 | 157 | 20, 16 | 0% | 34.0, 36.9 | 2.0, 1.7 | 3.6, 3.4 | 7.5, 5.8 | 5.1, 4.4 |
+| New, with `--regroup` | 56.9 | 155 | 14 | 84% | 26.4 | 2.2 | 3.4 | 7.7 | 4.7 |
+
+- **Sending nearly everything early loses.** The late readers then took 8 s more for 3 to 5, nothing was left to count beside, and finding the marks took 4.7 CPU seconds for 3.4, presumably for fresh pages.
+  Sending nothing loses more. In one such run, a host with a full share lost half of its time during the waves. Hence the limit of 45%, **which has not been run on real hosts.**
+- **The wait for the graph's copies has moved, and has not gone.** In the slowest index, a host that was being stolen from needed 1.6 s for them after it had sent its entries.
+- **Recruiting has a second cause.** Its last hosts are one slow host and its partners. A request for batches took 0.1 to 0.8 s there even between usual hosts, since it queues behind the recruits, and a grant had at most 15 batches.
+  A grant may now be up to six times as large if the last answer was slow, and may have 16 MB. **That has not been run on real hosts either.**
+- Spelling gained about a second. Whether dealing anew had helped the index is open.
+
+## On one machine
+
+The yardstick is [as before](dealing-by-presence.md#what-was-measured), with another seed. The build is `9de9a70c` without waves and with the first rule for grants. Each column ran in turn, and all gave the same contigs.
+The second draw had a disturbed machine, and guessed k wrong. The stragglers ran side by side, once each.
+
+| Build | Unsteady, seconds | Over the ideal | Moving straggler, over the ideal |
+|---|---|---|---|
+| Calm | 12.1, 13.7, 12.5 | | |
+| That build | 20.4, 23.5, 19.7 | 1.38, 1.43, 1.34 | 1.59 |
+| With waves | 21.1, 25.3, 19.8 | 1.43, 1.54, 1.35 | 1.62 |
+| No extension moves, as now | 20.4, 21.3, 19.0 | 1.38, 1.30, 1.30 | 1.58 |
+| No shard moves | 24.5, 22.1, 18.5 | 1.66, 1.35, 1.26 | 1.60, with no limit on leisure |
+| Grants without a limit | 21.1, 22.5, 18.6, with no limit on leisure | 1.43, 1.37, 1.27 | 1.49 |
+
+So nodes of one thread get no waves, which took the scatter from 3.1 s to about 2.4 where all of it was left. Moving shards stays, for the first draw's counting took 4.0 s without it and 1.9 with it.
+Moving extensions gained nothing here or on real hosts, and is last in the parent of `67eff3ff`. The aims of 1.25, and of 0.65 of the release's time, are missed. Reading takes 4.3 to 5.4 s for a calm 1.8, and only its owner can read a file.
 
 ## Why not 110
 

@@ -50,7 +50,7 @@ It would need an agreement in the middle of a step for each wave. And it deals b
 
 The consensus is the longest step on the graph, and it is dealt by shares that were set several seconds before. It is now a shared pass too, at the cost of one step that brings the extensions back.
 On the hosts of the trace, whose network runs through their own cores, sending a bucket's reads costs 1.5 times as much as extending it. So every pass with inputs has one more rule:
-a partner whose grant took longer to come than one of its threads would have needed for it is not asked again. That rule has not run on such hosts.
+a partner whose grant took longer to come than one of its threads would have needed for it is not asked again. That rule has not run on such hosts. [Extensions no longer move](known-waits.md).
 
 ## Slow twice
 
