@@ -76,7 +76,7 @@ The second draw had a disturbed machine, and guessed k wrong. The stragglers ran
 | Grants without a limit | 21.1, 22.5, 18.6, with no limit on leisure | 1.43, 1.37, 1.27 | 1.49 |
 
 So nodes of one thread get no waves, which took the scatter from 3.1 s to about 2.4 where all of it was left. Moving shards stays, for the first draw's counting took 4.0 s without it and 1.9 with it.
-Moving extensions gained nothing here or on real hosts, and is last in the parent of `67eff3ff`. The aims of 1.25, and of 0.65 of the release's time, are missed. Reading takes 4.3 to 5.4 s for a calm 1.8, and only its owner can read a file.
+Moving extensions gained nothing here or on real hosts, and is last in the parent of `84de8f9e`. The aims of 1.25, and of 0.65 of the release's time, are missed. Reading takes 4.3 to 5.4 s for a calm 1.8, and only its owner can read a file.
 
 ## Why not 110
 
