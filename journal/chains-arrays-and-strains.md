@@ -102,6 +102,25 @@ Taking uneven forks for alleles in any mostly unique genome gave an even PCR lib
 
 A minor variant that had no balanced count was deleted, though nothing showed it to be an error. It is now set aside. That brought back a fifth of the alleles that one awkward diploid had lost.
 
+## The result
+
+The simulated samples have fresh seeds, but for the third of the awkward ones, on which the deleted variants were found. The two real genomes chose the rules.
+
+| Sample | `a0476b4d` | `704f9772` | Asked for |
+|---|---|---|---|
+| Deep at 120 Mb | 86.3 / 8,707 / 7.7 | 89.4 / 10,558 / 7.3 | 3 points more, and 1.25 times the auNG |
+| Long switches in 20 Mb of genes | 12 | 2 | 5 |
+| QUAST's NGA50 in kb (misassemblies): *Listeria* and *S. aureus* | 60 (4) and 4.0 (2) | 99.5 (3) and 4.82 (2) | 83.9 (2) and 4.52 (6) |
+| Ordinary samples that hold | 10 | 10 | |
+| Lost alleles in a million, in three sets of 48 awkward samples | 146, 171, 249 | 150, 164, 257 | At most 250 |
+| Their wrong 31-mers in a million | 248, 196, 196 | 249, 198, 190 | |
+| Their NG50 in kb | 58.1, 51.2, 49.9 | 58.7, 52.2, 53.9 | |
+
+So deep gains 3.1 points, but only 1.21 times the auNG, where the 12 Mb that chose the rules gained 1.32 times. Why was not traced. The third awkward set misses its limit, as it does with `7ac1799a`, which also loses 257.
+The real genomes have 1.12 times the best peer's NGA50.
+
+The main job takes none of the steps for tips, spans or a second genome. In a profile of 10 Mb of `plant` at 40x, the functions that hold these rules have under 1% of the CPU time. Code that was inlined elsewhere is not in that figure.
+
 ## What was not mended
 
 **The even PCR library.** The known sample has four wrong places. Three lie within a thin anchor in a repeat, and each is one base. Other series of k and thresholds gave two samples 1.0 to 5.4 cuts a Mb, without a trend.
