@@ -55,8 +55,8 @@ fn have_short_reads(short: &Context) -> Result<bool> {
     let lacking = of_long.lacking_per_mille(&of_short);
     if let (0, Some(per_mille)) = (short.team.rank(), lacking) {
         tracing::info!(
-            "the long reads lack {:.1}% of the short reads' genome or have it thinly, so the short reads are assembled; for longer \
-             contigs without that part, give the long reads alone",
+            "{:.1}% of the short reads' genome was not found in the long reads, or only thinly, so the short reads are assembled; \
+             for longer contigs without that part, give the long reads alone",
             per_mille as f64 / 10.0
         );
     }

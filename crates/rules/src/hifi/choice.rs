@@ -85,7 +85,11 @@ impl Counts {
     }
 
     /// What the long reads with these counts lack or have too thinly, in thousandths of the short reads' genome, if that is too much.
+    /// Without a probe, as when the short reads are shorter than a stretch, nothing is known to be there.
     pub fn lacking_per_mille(&self, short: &Self) -> Option<usize> {
+        if self.0.is_empty() {
+            return Some(1000);
+        }
         let is_solid = |counts: &[u64]| counts[0] >= SOLID.max(counts[1] / ERROR_ONE_IN);
         let lacking = |of_all: bool, least: u64, most_per_mille: usize| {
             let long = self.0.chunks(2).zip(short.0.chunks(2)).filter(|it| of_all || is_solid(it.1)).map(|it| it.0[0]);
@@ -135,5 +139,16 @@ impl Probes {
                 counts.0[number] += u64::from(first.is_some_and(|it| [it, it + STRIDE - 1].map(&word) == strand));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_reads_do_not_replace_short_ones_that_give_no_probe() {
+        let probes = Probes::new(Vec::from_iter(probe(STRETCH - 1, |_| 0, 1)));
+        assert_eq!(probes.uncounted().lacking_per_mille(&probes.uncounted()), Some(1000));
     }
 }
