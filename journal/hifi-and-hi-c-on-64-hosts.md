@@ -39,3 +39,39 @@ One of those then closed, and the link's frames were gone. By reading, that is a
 A link now [pledges](../crates/exchange/src/kept.rs) to keep up to 6 MB from its consent until it has moved, and the other links make room. Stopping the old connection meanwhile would silence a sound link whenever the new one stalls.
 
 The new epoch repeated the layout and the consensus, since the contigs had no checkpoint.
+
+## Again, with the rules for arrays and flanks
+
+**The questions.** What do those rules do to the NGA50, the misjoins and the chromosomes at this size? Is the false alarm gone, also when one host gathers the result? And how long does the accession at 13x take, with 4 GB a host?
+
+The build is `717be590`, and the seed 27034. The run is `hifi-hic-064-wheat-b`. The hosts are others, and the seed is too, so small differences mean nothing.
+
+| | `1bb7e2c1` | `717be590` |
+|---|---|---|
+| Seconds; of which a fault cost | 316; 63 | 320; about 55 |
+| CPU seconds | 27,500, with two stages twice | 20,500 |
+| NGA50 in Mb; covered | 21.6; 99.77% | 20.2; 99.79% |
+| Misjoins; contigs on several chromosomes | 330; 183 | 363; 196 |
+| Cuts a Mb, in a sample of 1.9 Gb | | 1.5 |
+| Alternates of this inbred genome | 1.8% | 9.9% |
+| Scaffolds | 99.75 / 99.75 / 0.03 | 99.77 / 99.77 / 0.04, and 21 of 21 whole |
+| Seconds of cutting; overlaps; node 0's layout; Hi-C | 10.7; 33; 20; 28 | 7.2; 20; 15; 43 |
+| Connections that were replaced or waited for | 31 | 2 |
+
+**The rule against overlaps by repeats removed no misjoins at this size.** They are about one in 45 Mb. Small samples do not show them, so they must be traced in a sample of a gigabase or more.
+The rule for lone alleles has made the alternates five times as large, with errors that recur.
+
+There was no false alarm of a link. **But a host with a slow disk was left out during ingest, for a wait of 4.8 s, and that cost about 55.** Two files then had to be read again from their start, each by one thread, and one of them was on that host alone.
+So the job paused, took the host back to read it, and left it out again. The cost of a new epoch that the leader reckons with does not include such reading. That is open.
+
+## The accession, cut short
+
+Inbred `plant` of 16 Gb at 13x (seed 27035) ran on the same hosts, in a cgroup of 4 GB. **Neither run was allowed to finish.** I had given each 119 s, by the 88 that the release took on other hosts with `--memory 4G`, and ended the release's run earlier still by mistake.
+A result in one file was not tried.
+
+| Seconds at the start of | Scatter | Clean | Recruit | Extend | Spell | Publish |
+|---|---|---|---|---|---|---|
+| `717be590`, stopped at 99% | 19 | 44 | 63 | 70 | 101 | 115 |
+| `a0476b4d`, stopped after 83 | 23 | 53 | 74 | 83 | | |
+
+So the new build reached the extensions in 0.84 of the release's time, where 0.65 is asked for the whole. Extending and spelling take 45 s, and the rules for thin samples have added work to both.

@@ -144,3 +144,6 @@ A seed replays exactly on the commit that recorded it, and that builds in about 
 Seeds 51017370 and 61104659 have come to pass by changes of timing, and must go on passing. That shows nothing of their causes.
 
 So have 31100029, 61034575, 73002096, 73034916, 75010142, 75027882 and 75046542, once jobs took fewer steps. They still fail at `a0476b4d`.
+
+Seed 1 of `losses_among_unequal_hosts_change_no_byte` failed near `6607df66`, and passes at `57b78038` by a change of timing. By its log, the loss came so late that the survivor ended with the published result, while the script waited for a new team.
+Seeds 27 of `links_that_the_job_itself_fills_cost_no_host`, 297 of the lossy hosts and 42001982 failed while `5a9ae913` changed the draws, and pass since its revert. They were not traced.
