@@ -7,7 +7,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod checksum;
 mod digests;
 mod instructions;
 mod kmer;
@@ -18,7 +17,6 @@ mod spectrum;
 
 use std::ops::Range;
 
-pub use checksum::checksum_of_kmers;
 pub use digests::KmerLanes;
 pub use instructions::Instructions;
 pub use kmer::{Kmer, mix, reverse_complement_word};

@@ -1,10 +1,10 @@
 //! A checksum of a set of k-mers, which shows that building and cleaning the graph neither lost nor invented any.
 
 use std::iter::Sum;
-use std::ops::{Add, Range};
+use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::{Instructions, Kmer, KmerLanes, checksum_of_kmers};
+use thresh_dna::{Instructions, Kmer, KmerLanes};
 
 use crate::piece::Piece;
 use crate::sequence::Sequence;
@@ -14,7 +14,7 @@ use crate::sequence::Sequence;
 pub struct KmerChecksum {
     /// The number of k-mers.
     pub kmers: u64,
-    /// The wrapping sum of their [summands](Kmer::summand).
+    /// The wrapping sum of the digests of their canonical forms.
     pub checksum: u64,
 }
 
@@ -25,33 +25,26 @@ impl KmerChecksum {
     }
 
     pub(crate) fn of_sequence<const W: usize>(instructions: Instructions, sequence: Sequence, k: usize) -> Self {
-        let kmers = 0..(sequence.len() + 1).saturating_sub(k);
-        instructions.run(
+        let checksum = instructions.run(
             #[inline(always)]
-            || Self::of_kmers::<W>(instructions, sequence.as_stored(), kmers, k),
-        )
-    }
-
-    /// That of some of a sequence's k-mers. It is to be inlined into code for these instructions.
-    #[inline(always)]
-    pub(crate) fn of_kmers<const W: usize>(
-        instructions: Instructions,
-        sequence: Sequence,
-        kmers: Range<usize>,
-        k: usize,
-    ) -> Self {
-        let checksum = checksum_of_kmers::<W>(
-            instructions,
-            k,
-            kmers.len(),
-            #[inline(always)]
-            |at| sequence.window(kmers.start as isize + at),
+            || {
+                let mut checksum = 0_u64;
+                for_each_digest::<W>(
+                    instructions,
+                    sequence,
+                    k,
+                    #[inline(always)]
+                    |digests, _| checksum = digests.into_iter().fold(checksum, u64::wrapping_add),
+                );
+                checksum
+            },
         );
-        Self { kmers: kmers.len() as u64, checksum }
+        Self { kmers: (sequence.len() + 1).saturating_sub(k) as u64, checksum }
     }
 }
 
-/// Visits the digests of a sequence's canonical k-mers in order, in blocks. Each comes with the number of its digests.
+/// Visits the digests of a sequence's canonical k-mers in order, in blocks. Each comes with the number of its digests, and
+/// is filled up with zeros.
 ///
 /// Each k-mer is cut out of the words around it, and not rolled on from the one before. So no k-mer waits for another,
 /// and the compiler can work on several at once.
@@ -73,7 +66,11 @@ pub(crate) fn for_each_digest<const W: usize>(
             for (lane, at) in (0..LANES).zip(first..) {
                 lanes.set_lesser(lane, forward.kmer(at, k), backward.kmer(31 - at, k));
             }
-            visit(lanes.digests(instructions), LANES.min((count - first) as usize));
+            let mut digests = lanes.digests(instructions);
+            for (digest, at) in digests.iter_mut().zip(first..) {
+                *digest = if at < count { *digest } else { 0 };
+            }
+            visit(digests, LANES.min((count - first) as usize));
         }
     }
 }
@@ -125,7 +122,7 @@ mod tests {
     use crate::sequence::SequenceBuf;
 
     #[test]
-    fn the_checksum_and_the_digests_are_those_of_the_kmers_taken_one_by_one() {
+    fn the_checksum_is_that_of_the_kmers_taken_one_by_one() {
         let mut rng = fastrand::Rng::with_seed(1);
         for (k, len) in
             [15, 31, 33, 63, 65, 97, 127].into_iter().flat_map(|k| (k - 1..k + 100).map(move |len| (k, len)))
@@ -133,14 +130,10 @@ mod tests {
             let bases: SequenceBuf = (0..len).map(|_| rng.u8(..4)).collect();
             let sequence = bases.sequence().reversed_if(rng.bool());
             with_width!(k, W => {
-                let one = |at| KmerChecksum { kmers: 1, checksum: sequence.kmer::<W>(at, k).summand(k) };
+                let one = |at| KmerChecksum { kmers: 1, checksum: sequence.kmer::<W>(at, k).canonical(k).digest() };
                 let expected: KmerChecksum = (0..len + 1 - k).map(one).sum();
                 for instructions in Instructions::available() {
                     assert_eq!(KmerChecksum::of_sequence::<W>(instructions, sequence, k), expected, "{k} {len}");
-                    let mut digests = Vec::<u64>::new();
-                    for_each_digest::<W>(instructions, sequence, k, |block, count| digests.extend(&block[..count]));
-                    let digest = |at| sequence.kmer::<W>(at, k).canonical(k).digest();
-                    assert_eq!(digests, Vec::from_iter((0..len + 1 - k).map(digest)), "{k} {len}");
                 }
             });
         }

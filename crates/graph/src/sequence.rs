@@ -61,12 +61,6 @@ impl<'a> Sequence<'a> {
         Self { reversed: self.reversed ^ reverse, ..self }
     }
 
-    /// Whichever strand is in memory.
-    #[inline(always)]
-    pub(crate) fn as_stored(self) -> Self {
-        Self { reversed: false, ..self }
-    }
-
     /// Returns the 32 bases that start at `at`, packed in a word. Positions outside the sequence get arbitrary bases,
     /// which lets this work without a branch.
     #[inline(always)]

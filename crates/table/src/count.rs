@@ -104,7 +104,7 @@ impl<const W: usize> Counter<W> {
         keep: Keep,
         on_partition: &mut dyn FnMut(Solids<W>) -> io::Result<()>,
     ) -> io::Result<Counted> {
-        let (mut tallier, pool) = (Tallier::new(self.k), bins.pool());
+        let (mut tallier, pool) = (Tallier::new(), bins.pool());
         let (mut quota, mut overflow) = (ListQuota::default(), None);
         self.clear_partitions();
         let earlier_inserts = bins.drain::<W>(shard, |padded| {
@@ -144,7 +144,7 @@ impl<const W: usize> Counter<W> {
         }
         self.kmer_counter.release(pool);
         tallier.add_inserts(self.inserts);
-        Ok(Counted { tally: tallier.finish(), kept })
+        Ok(Counted { tally: tallier.finish(self.k), kept })
     }
 
     /// Merges the equal records in each bin that is due, while messages still arrive, and then makes room in a pool that is nearly

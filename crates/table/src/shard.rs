@@ -135,7 +135,7 @@ impl Shard {
         min_count: u64,
         mut on_partition: impl FnMut(&[Solid<W>]) -> io::Result<()>,
     ) -> io::Result<(u64, u64)> {
-        let (mut tallier, mut kmer_counter) = (Tallier::new(self.k), KmerCounter::new());
+        let (mut tallier, mut kmer_counter) = (Tallier::new(), KmerCounter::new());
         let has_all = self.kept_min.is_some_and(|kept_min| kept_min <= min_count);
         for (_, partition) in (0..).zip(&self.partitions).filter(|it| is_wanted(it.0)) {
             let mut quota = ListQuota::default();
@@ -161,7 +161,7 @@ impl Shard {
                 )?;
             }
         }
-        let tally = tallier.finish();
+        let tally = tallier.finish(self.k);
         Ok((tally.solid, tally.solid_checksum))
     }
 

@@ -16,7 +16,7 @@ pub struct Tally {
     pub spectrum: Spectrum,
     /// The number of k-mers that are solid or carried.
     pub solid: u64,
-    /// The wrapping sum of the [summands](Kmer::summand) of the k-mers that are solid or carried.
+    /// The wrapping sum of the digests of the k-mers that are solid or carried.
     pub solid_checksum: u64,
     /// The number of super-k-mers and k-mers that were put into hash tables, as a measure of work. Unlike the other
     /// fields, it depends on the plan.
@@ -41,7 +41,6 @@ impl Tally {
 
 /// Builds a [`Tally`] from one k-mer at a time.
 pub(crate) struct Tallier<const W: usize> {
-    k: usize,
     tally: Tally,
     common: [u64; COMMON],
     hottest: Vec<(Reverse<u64>, Kmer<W>)>,
@@ -50,8 +49,8 @@ pub(crate) struct Tallier<const W: usize> {
 }
 
 impl<const W: usize> Tallier<W> {
-    pub fn new(k: usize) -> Self {
-        Self { k, tally: Tally::default(), common: [0; COMMON], hottest: Vec::new(), hot_min: 1 }
+    pub fn new() -> Self {
+        Self { tally: Tally::default(), common: [0; COMMON], hottest: Vec::new(), hot_min: 1 }
     }
 
     pub fn add_inserts(&mut self, inserts: usize) {
@@ -80,14 +79,14 @@ impl<const W: usize> Tallier<W> {
     #[inline(always)]
     pub fn add_solids(&mut self, solids: &[Solid<W>]) {
         for solid in solids {
-            self.add_checksum(solid.owned.into(), solid.kmer.summand(self.k) * u64::from(solid.owned));
+            self.add_checksum(solid.owned.into(), solid.kmer.digest() * u64::from(solid.owned));
             if self.may_be_hot(solid.count) && solid.owned {
                 self.add_hot(solid.kmer, solid.count);
             }
         }
     }
 
-    /// Adds so many solid k-mers that are owned, with their checksum.
+    /// Adds so many solid k-mers that are owned, with the sum of their digests.
     #[inline(always)]
     pub fn add_checksum(&mut self, kmers: u64, checksum: u64) {
         self.tally.solid += kmers;
@@ -108,9 +107,9 @@ impl<const W: usize> Tallier<W> {
         self.hot_min = self.hottest.get(HOTTEST - 1).map_or(1, |last| last.0.0);
     }
 
-    pub fn finish(mut self) -> Tally {
+    pub fn finish(mut self, k: usize) -> Tally {
         (0..).zip(self.common).for_each(|(count, kmers)| self.tally.spectrum.add(count, kmers));
-        let spell = |kmer: Kmer<W>| kmer.letters(self.k).into_iter().map(char::from).collect();
+        let spell = |kmer: Kmer<W>| kmer.letters(k).into_iter().map(char::from).collect();
         self.tally.hottest = self.hottest.into_iter().map(|(count, kmer)| (spell(kmer), count.0)).collect();
         self.tally
     }

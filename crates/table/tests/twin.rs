@@ -203,7 +203,7 @@ fn check_tally<const W: usize>(tally: &Tally, twin: &Twin<W>, k: usize, min_coun
     assert_eq!(tally.spectrum, spectrum);
     let mut solid: Vec<_> = twin.iter().filter(|(_, (count, carried, _))| *count >= min_count || *carried).collect();
     assert_eq!(tally.solid, solid.len() as u64);
-    assert_eq!(tally.solid_checksum, solid.iter().fold(0, |sum: u64, (kmer, _)| sum.wrapping_add(kmer.summand(k))));
+    assert_eq!(tally.solid_checksum, solid.iter().fold(0, |sum: u64, (kmer, _)| sum.wrapping_add(kmer.digest())));
     solid.sort_by_key(|(_, (count, ..))| std::cmp::Reverse(*count));
     let spell =
         |(kmer, (count, ..)): &(&Kmer<W>, &(u64, bool, u32))| (String::from_utf8(kmer.letters(k)).unwrap(), *count);

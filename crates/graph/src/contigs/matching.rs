@@ -115,35 +115,21 @@ fn match_part<const W: usize>(
     questions.sort_unstable_by_key(|&(slot, _)| slot);
     mark_written::<W>(&mut table, written, k, &questions, outboxes.questions)?;
 
-    Instructions::best().run(
-        #[inline(always)]
-        || report_kept::<W>(&table, &slots, sought, k, outboxes.missing),
-    )
-}
-
-/// Tells the lists of the kept runs what is missing, and gives the checksum of the rest. Each sought k-mer has one of the `slots`.
-#[inline(always)]
-fn report_kept<const W: usize>(
-    table: &DigestTable,
-    slots: &[u32],
-    sought: &[&[Word]],
-    k: usize,
-    outbox: &mut Outbox,
-) -> Result<KmerChecksum> {
-    let (mut found, instructions) = (KmerChecksum::default(), Instructions::best());
-    // A loop of its own lets the waits for the table overlap.
-    let are_written = Vec::from_iter(slots.iter().map(|&slot| table.0[slot as usize] & WRITTEN != 0));
+    let mut found = KmerChecksum::default();
     for (run, kmers, _) in with_kmers(sought, k).filter(|(run, ..)| run.source.kind == Kind::Kept) {
-        let mut start = 0;
-        for alike in are_written[kmers].chunk_by(|one, other| one == other) {
-            if alike[0] {
-                let sequence = run.sequence.as_stored();
-                found = found + KmerChecksum::of_kmers::<W>(instructions, sequence, start..start + alike.len(), k);
-            } else {
-                let first = run.source.first + start;
-                outbox.send(run.source.list, &Missing(first..first + alike.len()))?;
+        let (is_written, mut start) = (|at: usize| table.0[slots[at] as usize] & WRITTEN != 0, kmers.start);
+        while start < kmers.end {
+            let (are_written, mut end, mut checksum) = (is_written(start), start, 0_u64);
+            while end < kmers.end && is_written(end) == are_written {
+                (checksum, end) = (checksum.wrapping_add(digests[end]), end + 1);
             }
-            start += alike.len();
+            if are_written {
+                found = found + KmerChecksum { kmers: (end - start) as u64, checksum };
+            } else {
+                let first = run.source.first + start - kmers.start;
+                outboxes.missing.send(run.source.list, &Missing(first..first + end - start))?;
+            }
+            start = end;
         }
     }
     Ok(found)

@@ -218,7 +218,7 @@ fn run<const W: usize>(
     });
 
     let changes = nodes.iter().fold(Changes::default(), |sum, node| sum + node.2);
-    let before: KmerChecksum = kmers.iter().map(|(kmer, _)| KmerChecksum { kmers: 1, checksum: kmer.summand(k) }).sum();
+    let before: KmerChecksum = kmers.iter().map(|(kmer, _)| KmerChecksum { kmers: 1, checksum: kmer.digest() }).sum();
     let after: KmerChecksum = nodes.iter().map(|node| node.1).sum();
     assert_eq!(before + changes.rescued, after + changes.removed);
     Assembly {

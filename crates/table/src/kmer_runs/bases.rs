@@ -1,10 +1,10 @@
-//! Compares and sums the junctions and k-mers of a slice of records where they lie. Each is given by the position of its first base.
+//! Compares and digests the junctions and k-mers of a slice of records where they lie. Each is given by the position of its first base.
 
-use thresh_dna::{Instructions, checksum_of_kmers, reverse_complement_word};
+use thresh_dna::{Instructions, Kmer, KmerLanes, reverse_complement_word};
 
 use crate::record::{RecordSlice, bases_at, load_bases};
 
-/// The number of junctions that are hashed at a time.
+/// The number of junctions or k-mers that are hashed at a time.
 pub const LANES: usize = 16;
 
 /// The 32 bases that start at the position `first`.
@@ -118,16 +118,46 @@ pub fn are_opposite<const W: usize>(records: RecordSlice, one: usize, other: usi
     }
 }
 
-/// The checksum of so many consecutive k-mers.
+/// The bits by which each lane is shifted. If the compiler knew them, it would treat some lanes by themselves.
 #[inline(always)]
-pub fn checksum<const W: usize>(instructions: Instructions, records: RecordSlice, first: usize, kmers: usize) -> u64 {
-    checksum_of_kmers::<W>(
-        instructions,
-        records.k,
-        kmers,
-        #[inline(always)]
-        |at| word_from(records, first.wrapping_add_signed(at)),
-    )
+fn lane_shifts() -> &'static [u64; LANES] {
+    std::hint::black_box(&[0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30])
+}
+
+/// The wrapping sum of the digests of the canonical forms of so many consecutive k-mers. The compiler vectorises this.
+#[inline(always)]
+pub fn digest_sum<const W: usize>(instructions: Instructions, records: RecordSlice, first: usize, kmers: usize) -> u64 {
+    /// Many stretches are short, so only this many k-mers are digested at a time.
+    const SUMS: usize = 8;
+    let (mut sums, k) = ([0u64; SUMS], records.k);
+    for done in (0..kmers).step_by(LANES) {
+        // The reverse strand of the last lane begins first. Its last word may lie before the record, and is not needed then.
+        let end = first + done + LANES - 1 + k;
+        let forward = |word: usize| word_from(records, first + done + 32 * word);
+        let reverse = |word: usize| {
+            let start = end.saturating_sub(32 * (word + 1));
+            reverse_complement_word(word_from(records, start)).unbounded_shr(2 * (start + 32 * (word + 1) - end) as u32)
+        };
+        let [mut forward_words, mut reverse_words] = [[[0; 2]; W]; 2];
+        let mut next = [forward(0), reverse(0)];
+        for word in 0..W {
+            let own = std::mem::replace(&mut next, [forward(word + 1), reverse(word + 1)]);
+            (forward_words[word], reverse_words[word]) = ([own[0], next[0] << 1], [own[1], next[1] << 1]);
+        }
+        for shifts in &lane_shifts().as_chunks::<SUMS>().0[..LANES.min(kmers - done).div_ceil(SUMS)] {
+            let mut lanes = KmerLanes::<W, SUMS>::EMPTY;
+            for (lane, &shift) in shifts.iter().enumerate() {
+                let kmer = |words: [[u64; 2]; W], shift: u64| {
+                    Kmer(words.map(|[own, next]| own >> (shift % 64) | next << (!shift % 64))).prefix(k)
+                };
+                lanes.set_lesser(lane, kmer(forward_words, shift), kmer(reverse_words, shift ^ 30));
+            }
+            for ((sum, digest), &shift) in sums.iter_mut().zip(lanes.digests(instructions)).zip(shifts) {
+                *sum = sum.wrapping_add(if shift < 2 * (kmers - done) as u64 { digest } else { 0 });
+            }
+        }
+    }
+    sums.into_iter().fold(0, u64::wrapping_add)
 }
 
 #[cfg(test)]

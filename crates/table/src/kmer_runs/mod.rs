@@ -236,9 +236,9 @@ mod tests {
             runs.grow(records, 2 * runs.capacity);
         }
         assert_ne!(runs.tag_bits, first_tag_bits);
-        let mut tallier = Tallier::new(k);
+        let mut tallier = Tallier::new();
         runs.add_up(records, 3);
         runs.tally_counts(&mut tallier);
-        assert_eq!(Vec::from_iter(tallier.finish().spectrum.rows()), [(2, KMERS as u64)]);
+        assert_eq!(Vec::from_iter(tallier.finish(k).spectrum.rows()), [(2, KMERS as u64)]);
     }
 }

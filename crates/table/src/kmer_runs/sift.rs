@@ -8,7 +8,7 @@ use std::ops::Range;
 use thresh_dna::{Solid, SolidStretch};
 use thresh_rules::trusted::balanced_count;
 
-use super::bases::{checksum, is_flipped};
+use super::bases::{digest_sum, is_flipped};
 use super::bits::{Bits, RankedBits};
 use super::{KmerRuns, Meeting};
 use crate::record::{RecordSlice, bases_at};
@@ -151,7 +151,7 @@ impl<const W: usize> KmerRuns<W> {
             let (mut total, mut rarer, mut balanced) = (0, 0, 0);
             tallier.add_checksum(
                 owned.len() as u64,
-                checksum::<W>(self.instructions, records, first_base + owned.start - start, owned.len()),
+                digest_sum::<W>(self.instructions, records, first_base + owned.start - start, owned.len()),
             );
             sums.for_each_level(
                 start..end,
