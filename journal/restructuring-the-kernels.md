@@ -60,7 +60,7 @@ Samples are of `perf` at 1,500 a second, where that job has 55,000. No change al
 | Batches stay in memory where it is ample. **Reverted** | The kernel's copies and the checksums | 930 | 560 |
 | Whole reads of one length are listed in bulk | Stretches and summaries | 513 | 102 |
 | The sketch's digests take four words at once, with BMI2 | Digests of reads | 360 | 249 |
-| The checksum of k-mers has a hash of its own | Counting 12 shards, three builds on one core, k=81 and k=59 | 4.48 s, 10.3 s | 4.21, 9.4 |
+| The checksum of k-mers has a hash of its own (`47f793c6`). **Reverted** | Counting 12 shards, three builds on one core, k=81 and k=59 | 4.48 s, 10.3 s | 4.21, 9.4 |
 | Free pages go back in one `process_madvise` | Its share of a job of 8 threads in 400M | 2.7% | 0.9% |
 | A full node unmaps its code | That job: faults, and system seconds, once each side by side | 293,000, 5.4 | 256,000, 4.9 |
 | Batches are saved during the exchange of chunks, and all threads prefetch | Busy cores in ingest, at 40x and at 13x. `7ac1799a` ran on another such machine | 83%, 58% | 85%, 67% |

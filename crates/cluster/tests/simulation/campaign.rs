@@ -22,6 +22,7 @@ const ORDER: &str = "THRESH_SIMULATION_ORDER";
 pub const CHECKSUM_OF_DRAWS: &str = "checksum of the jobs and faults";
 pub const HEAD_STARTS: &str = "rounds that went on from an early scatter";
 pub const LATER_HEAD_STARTS: &str = "rounds that went on from the early scatter of an earlier team";
+pub const SCATTERS_IN_WAVES: &str = "scatters in waves";
 pub const TAKEOVERS: &str = "readers whose files were taken over";
 pub const WRONG_GUESSES: &str = "early scatters at another k";
 const VERDICT_MARK: &str = "verdict: ";
@@ -45,6 +46,8 @@ pub enum Run {
     /// The same, but with one thread for each node, no partial faults and no adapters. So a seed that failed before
     /// those were added keeps its job and its faults.
     Basic,
+    /// Like `Random`, with the faults aimed at the scatter and at counting. Only nodes of several threads do those in waves.
+    Waves,
     /// Like `Random`, but with lanes of pairs in place of single reads.
     Paired,
     /// Like `Paired`, but the files are at URLs, and the faults are aimed at their reading.
@@ -201,6 +204,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         schedule::aim_at(&schedule::PHASES_WITH_REGROUPED_READS, &mut schedule);
     }
     if let Run::Random
+    | Run::Waves
     | Run::GroupedShards
     | Run::Regrouped
     | Run::Crews
@@ -221,6 +225,9 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     }
     if let Run::AimedAtPairs | Run::MatePairs | Run::Libraries = how {
         schedule::aim_at(&schedule::PHASES_OF_PAIRS, &mut schedule);
+    }
+    if let Run::Waves = how {
+        schedule::aim_at(&[thresh_cluster::Phase::SCATTER, thresh_cluster::Phase::COUNT], &mut schedule);
     }
     if let Run::Crews = how {
         workload.spec.most_gathered_bytes = Some(entropy::pick(&[30, 100, 400, 2000]));
@@ -272,8 +279,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         judge.count(CHECKSUM_OF_DRAWS, crc32fast::hash(&drawn) as usize);
     }
     log_if_asked(&judge);
+    if let Run::LateReaders | Run::RegroupedEarly | Run::Waves = how {
+        count_from_log(&judge);
+    }
     if let Run::LateReaders | Run::RegroupedEarly = how {
-        count_late_readers(&judge);
         let (late, millis) = (fastrand::usize(..judge.workload.nodes()), entropy::pick(&[5, 15, 40]));
         judge.disk(late).set_ailment(Some(Ailment::Slow(millis)));
         judge.note_struck(vec![late]);
@@ -320,8 +329,8 @@ pub fn log_if_asked(judge: &Arc<Judge>) {
         .unwrap();
 }
 
-/// Tallies what the log says of late readers, unless a log has been asked for.
-fn count_late_readers(judge: &Arc<Judge>) {
+/// Tallies what the log says of late readers and of waves, unless a log has been asked for.
+fn count_from_log(judge: &Arc<Judge>) {
     use tracing_subscriber::prelude::*;
     struct Tally(Arc<Judge>);
     impl<S: tracing::Subscriber> tracing_subscriber::Layer<S> for Tally {
@@ -329,12 +338,13 @@ fn count_late_readers(judge: &Arc<Judge>) {
             let line = format!("{event:?}");
             self.0.count(HEAD_STARTS, usize::from(line.contains("batches were sent") && !line.contains(" 0 of ")));
             self.0.count(LATER_HEAD_STARTS, usize::from(line.contains("by an earlier team")));
+            self.0.count(SCATTERS_IN_WAVES, usize::from(line.contains("the scatter is in waves")));
             self.0.count(TAKEOVERS, usize::from(line.contains("take over its files")));
             self.0.count(WRONG_GUESSES, usize::from(line.contains("are not those that are counted")));
         }
     }
     let filter: tracing_subscriber::filter::Targets =
-        "thresh_assembly::count::early,thresh_assembly::regroup,thresh_cluster::job::ingest".parse().unwrap();
+        "thresh_assembly::count,thresh_assembly::regroup,thresh_cluster::job::ingest".parse().unwrap();
     let tally = Tally(judge.clone());
     drop(std::thread::spawn(|| tracing_subscriber::registry().with(tally).with(filter).try_init()).join().unwrap());
 }

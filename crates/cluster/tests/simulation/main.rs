@@ -98,6 +98,18 @@ fn seeds_with_shards_in_groups_keep_every_promise() {
 }
 
 #[test]
+fn faults_among_the_waves_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..150);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Waves);
+    for what in [campaign::SCATTERS_IN_WAVES, "faults in phase scatter", "faults in phase count"] {
+        assert!(
+            seeds.clone().count() < 150 || tally.get(what).is_some_and(|&times| times > 20),
+            "few {what}: {tally:?}"
+        );
+    }
+}
+
+#[test]
 fn seeds_with_regrouped_reads_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..150);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::Regrouped);

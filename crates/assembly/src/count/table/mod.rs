@@ -175,6 +175,9 @@ impl Table {
             None => !context.tuning.is_under_churn && pace::share_by_trial(context, &plan, &inventories)?,
         };
         let in_waves = in_waves && waves::are_of_use(team);
+        if in_waves && team.rank() == 0 {
+            tracing::debug!("the scatter is in waves");
+        }
         let shares = Vec::from_iter(team.shares().all().map(u64::from));
         let placement = placement::place(&inventories, &weights, &shares, if in_waves { &WAVE_OF_SHARD } else { &[0] });
         self.take_on(input, &plan, &placement)?;

@@ -264,8 +264,10 @@ impl Coordinator {
 
     fn faults(&self, is_restarted: bool, next: &BTreeMap<usize, u64>) -> Vec<Fault> {
         let roster = &self.roster;
-        let (at_seconds, phase) = (roster.job_seconds(), roster.reached.1.to_string());
-        let fault = |node, what| Fault { at_seconds, phase: phase.clone(), node, what };
+        // The others may have gone on to the next phase with what a lost node had sent.
+        let phase =
+            |node: Option<usize>| *node.and_then(|it| roster.phases_of_lost.get(&it)).unwrap_or(&roster.reached.1);
+        let fault = |node, what| Fault { at_seconds: roster.job_seconds(), phase: phase(node).to_string(), node, what };
         let is_resumed = is_restarted && self.adoption.has_manifest_of(roster.manifest().job);
         if let Some(unheard) = roster.unheard_commands().filter(|_| is_resumed) {
             let what = format!(

@@ -115,6 +115,8 @@ pub(super) struct Roster {
     pub members: BTreeSet<usize>,
     /// Members that are to be left out of the next team.
     pub lost: BTreeSet<usize>,
+    /// The phase in which each of those was, if it had said.
+    pub phases_of_lost: BTreeMap<usize, Phase>,
     /// Why each node was last left out.
     pub departures: BTreeMap<usize, String>,
     /// What has made the present team give up, though it has lost no member.
@@ -141,6 +143,7 @@ impl Roster {
             vouchers: BTreeSet::new(),
             members,
             lost,
+            phases_of_lost: BTreeMap::new(),
             departures,
             breakdown,
             reached,
@@ -176,7 +179,7 @@ impl Roster {
         }
         if before.manifest.view.epoch != self.manifest().view.epoch {
             self.members = self.manifest().view.members(self.nodes()).into_iter().collect();
-            (self.breakdown, self.reached, self.lost) = Default::default();
+            (self.breakdown, self.reached, self.lost, self.phases_of_lost) = Default::default();
             self.former_leader.take_if(|_| before.manifest.view.epoch > 0);
             self.epoch_began = self.now;
         }
@@ -343,16 +346,17 @@ impl Roster {
 
     /// Gives up a process that is dead, silent or refused.
     pub fn remove(&mut self, node: usize, why: &str) {
+        self.leave_out(node, why);
         if let Some(lost) = self.followers.remove(&node).filter(|_| self.manifest().job == 0) {
             self.early_losses.note_loss(node, lost);
             find_first_processes(self);
         }
-        self.leave_out(node, why);
     }
 
     pub fn leave_out(&mut self, node: usize, why: &str) {
         if self.members.contains(&node) && self.lost.insert(node) {
             self.departures.insert(node, why.to_owned());
+            self.phases_of_lost.extend(self.report_of(node).map(|report| (node, report.phase)));
         }
     }
 
