@@ -26,6 +26,7 @@
 | 61100263, 61100428, 61101717, 61102477, 61104453, 61105538 | A batch seemed short of copies | A cleaner had deleted all copies while the nodes were down, and a client was sending it again. The judge looked between the first sync and the last | The judge was wrong. It gives 3 s to a batch that was on no disk |
 | 51001357, 51003419, 51015309 | A client got no answer from a job that rightly asked for `--gone` | Most hosts were replaced before they had begun their program. The simulated user counted only those that had, and gave no word | The simulator was wrong. Its user also counts half of all nodes |
 | 58, with a second genome | A sound host was left out for a slow network | [Its own idle link was taken for the usual one](#seed-58) | A member is compared with the others only |
+| 76, with regrouped reads | A sound host was left out for a slow network | [It was the only one left to send, in small frames](#seed-76) | A link is excused while its frames are prompt |
 
 ### Seed 58
 
@@ -34,8 +35,19 @@ Node 2 has sent its part after 12 s, and the other two go on for 5 s more. Each 
 Node 1 was charged with three of the four busy links, though the fourth, from node 0 to node 2, was as slow as any. Its speed did not excuse it: 185 KB a second, against 690 during ingest.
 
 That median now leaves out the member that is judged. Nothing changes for a member whose links are busier than the median, as a sick host's mostly are.
-A host that is the only one left to send, or that relays as in seed 76, has no such link beside it. By reading, it can still be taken for slow.
+A host that is the only one left to send, or that relays as in seed 76, has no such link beside it.
 Two scenarios with a sick host had 100 fresh seeds each, from 81000000. Only 81000057 failed, both with the change and without it.
+
+### Seed 76
+
+Three hosts relay their messages, within a send budget of 4 KiB, over connections that take one frame at a time. A frame of 1 KB then passes every 10 ms, on any link.
+After 3 s of the sample's exchange, only node 0 sends to both others. Its two links are busy for all and for half of the time, and no other is busy beside them.
+Its speed did not excuse it: 152 KB a second, against 684 with the large frames of ingest. Packing the windows had hidden this, and it came back at `e8ca2eae` or before. Which change brought it back was not traced.
+
+Each member now reports the mean delay of the frames on its busiest link, with their waits behind others, and the least latency of its links.
+A link is excused if that delay is at most three times the usual latency: a round trip for the frame before it, and its own way. At twice that, a sixteenth is excused.
+A thin link has a queue, a lossy one has time-outs, and a distant one has its own latency, so each of those delays its frames for longer.
+An excuse by the number of frames in a second was not tried: a host that is lossy from the start would set that standard itself.
 
 ### A lossy leader
 
@@ -87,7 +99,6 @@ The gain was luck, and the first rule hides a lossy host from the leader, who do
 | 61034575 | A sound host is left out | Its link to a lossy leader fails a check. By reading, a tie spares the leader. Breaking the tie by [delayed heartbeats](lossy-hosts-connection-is-renewed-in-vain.md) did not change this seed, and was undone |
 | 61104659 | The job waits for a client | Four of five disks are lost, and with them every record of a closing. The fifth node had left before it. By the log, the job is right to wait, and the simulated user sends nothing again since no batch is lost |
 | 73002096 | A serving job has written its results, and a node fails with "stopped by a client" | Its two nodes are cut apart before they have confirmed the results, and the job pauses. A stop then arrives, as in 13025370. No fix was tried |
-| 76, with regrouped reads | A sound host is left out | It relays all windows of the sample between two others, within a send budget of 4 KiB. By the log, those 100 KB a second are taken for a slow network. It passes since the windows are [packed](../cheap-losses.md), and is among the regular seeds again. The cause stays open |
 | 9138, with HiFi reads beside pairs | About one run in three ends with "only programs block" | The simulator is wrong. A small plain pair of files is read whole, and `deliver_all_but_last` in `reads/src/workers.rs` starts real threads for that. By a backtrace, one of them waits in `BatchWriter::replicate`. `draw_threads` expected such threads only of compressed files. Mended: the reader asks the scheduler how many it may start, and the simulator's allows one |
 | 1 of `losses_among_unequal_hosts_change_no_byte`, in a build just before `35a58167` | The script waits in vain for a new team | Two of three hosts are lost after the first team has published. By its silence in the log, the last finds the result in its OUT and ends, which the script does not expect. It is unchanged, and passed in a later build |
 | 73034916 | A sound host is left out | The leader's own link is lossy, and it takes another node for the one that keeps falling silent, as in 61034575. No fix was tried |

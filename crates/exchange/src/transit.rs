@@ -30,12 +30,23 @@ pub struct Inflow {
     pub busy: Duration,
     /// The same for pings.
     pub pinging: Duration,
+    /// The rest of all frames' ways, for which the reader was not ready for them.
+    pub queued: Duration,
+    /// Half of the quickest round trip.
+    pub latency: Option<Duration>,
     /// The bytes that have arrived.
     pub bytes: u64,
     /// The frames that have arrived.
     pub frames: u64,
     /// For how long the reader has now been waiting without getting a byte. It is zero while the reader only waits for its thread.
     pub silence: Duration,
+}
+
+impl Inflow {
+    /// The times for which all frames were on their way, added up.
+    pub fn ways(&self) -> Duration {
+        self.busy + self.pinging + self.queued
+    }
 }
 
 pub(crate) struct Transit {
@@ -151,8 +162,11 @@ impl Transit {
         state.least = Some((least, arrived));
         state.inflow.frames += 1;
         let offset = stamp.least_delay.map_or(least.into(), |back| (i64::from(least) - i64::from(back)) / 2);
+        let way = |apparent: i32| Duration::from_micros((i64::from(apparent) - offset).max(0) as u64);
+        state.inflow.latency = stamp.least_delay.map(|_| way(least));
+        state.inflow.queued += way(apparent).saturating_sub(ready);
         let total = if is_ping { &mut state.inflow.pinging } else { &mut state.inflow.busy };
-        *total += Duration::from_micros((i64::from(apparent) - offset).max(0) as u64).min(ready);
+        *total += way(apparent).min(ready);
     }
 }
 
@@ -177,5 +191,7 @@ mod tests {
         assert_eq!(send(&near, &far, 30, 1000).await, 30.0);
         assert_eq!(send(&far, &near, 230, 1000).await, 230.0);
         assert_eq!(send(&far, &near, 230, 5).await, 5.0);
+        let Inflow { queued, latency, .. } = near.inflow();
+        assert_eq!([queued, latency.unwrap()].map(|it| (it.as_secs_f64() * 1e3).round()), [225.0, 30.0]);
     }
 }

@@ -78,6 +78,8 @@ impl EffortMeter {
             frames: rate(|it| it.links.values().map(|link| link.frames).sum()),
             disk_latency: disk_work.map_or(f32::INFINITY, |work| (work.end - work.start).as_secs_f32()),
             slowest_link,
+            frame_delay: slowest_link.map_or(0.0, |(node, _)| self.frame_delay(first, &now, node)),
+            latency: self.latency(&now),
             other_links,
             ..Effort::default()
         };
@@ -92,6 +94,21 @@ impl EffortMeter {
             effort.on_disk += awake / seconds * f32::from(after.is_disk_busy);
         }
         self.effort = effort;
+    }
+
+    /// The greatest mean among the nodes of the `partner`'s host.
+    fn frame_delay(&self, first: &Reading, now: &Reading, partner: usize) -> f32 {
+        let delay = |(node, after): (&usize, &Inflow)| {
+            let (before, ways) = (first.links.get(node).copied().unwrap_or_default(), Inflow::ways);
+            ways(after).saturating_sub(ways(&before)).as_secs_f32()
+                / after.frames.saturating_sub(before.frames).max(1) as f32
+        };
+        now.links.iter().filter(|it| self.hosts[*it.0] == self.hosts[partner]).map(delay).fold(0.0, f32::max)
+    }
+
+    fn latency(&self, now: &Reading) -> f32 {
+        let remote = now.links.iter().filter(|it| self.hosts[*it.0] != self.hosts[self.node]);
+        remote.filter_map(|it| it.1.latency).min().unwrap_or_default().as_secs_f32()
     }
 
     /// The busiest link to another host, and the sum over the rest. The nodes of a host share its network, so of the

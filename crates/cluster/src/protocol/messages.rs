@@ -145,6 +145,10 @@ pub(crate) struct Effort {
     pub disk_latency: f32,
     /// A node of the other host whose link to this node was busy for the longest time, and that link.
     pub slowest_link: Option<(usize, LinkUse)>,
+    /// The mean seconds for which a frame from that host has been on its way, with its waits behind others.
+    pub frame_delay: f32,
+    /// The least seconds that a frame from another host takes.
+    pub latency: f32,
     /// Its links to the remaining hosts, and within its own.
     pub other_links: LinkUse,
     /// The frames that it has received in a second.

@@ -6,7 +6,8 @@
 //!
 //! Blame is *excused* as far as leaving the member out would not end the waiting: while it computes, or moves data as fast
 //! as a usual member can and as it has itself, and while it reads a source or gathers or publishes the contigs. A hot shard would be as hot elsewhere, and a
-//! host at half speed is given less work instead.
+//! host at half speed is given less work instead. A link is also excused while its frames take hardly longer than any frame must:
+//! what holds it back is then how little may be on its way at once, and another host's link would be as busy.
 
 use std::collections::BTreeMap;
 
@@ -42,6 +43,8 @@ const UNSEEN_DISK_WORK: f32 = 0.06;
 const SLOW_DISK_SECONDS: f32 = 0.05;
 /// A host's links together cost at most this many times what the busiest of them does.
 const LINKS_IN_TURN: f32 = 3.0;
+/// A frame that waits a round trip for the one before it to be acknowledged takes so many times the latency.
+const PROMPT_FRAME: f32 = 3.0;
 
 pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) -> BTreeMap<usize, Blame> {
     // A host goes by the number of its first member.
@@ -75,6 +78,17 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     let (usual_frames, usual_latency) = (usual(|it| it.frames), usual(|it| it.disk_latency));
     let usual_slowest = usual(|it| it.slowest_link.map_or(0.0, |(_, link)| link.busy));
     let time_of_frame = usual(|it| it.links().map(|link| link.busy).sum::<f32>() / it.frames.max(1.0));
+    let prompt_delay = PROMPT_FRAME * usual(|it| it.latency);
+    // The part of the busy time between two hosts that is excused by prompt frames.
+    let promptness = |a: usize, b: usize| {
+        let named = [(a, b), (b, a)].into_iter().flat_map(|(from, to)| efforts[&to].iter().map(move |it| (from, it)));
+        let links = named.filter_map(|(from, it)| {
+            let (_, link) = it.slowest_link.filter(|(node, _)| host_of.get(node) == Some(&from))?;
+            Some((link.busy, excuse(0.5 * prompt_delay / it.frame_delay.max(f32::MIN_POSITIVE))))
+        });
+        let (excused, all) = links.fold((0.0, f32::MIN_POSITIVE), |sum, it| (sum.0 + it.0 * it.1, sum.1 + it.0));
+        excused / all
+    };
     let all_running: f32 = efforts.values().flatten().map(|it| it.running).sum();
     let publisher = roster.members.first().filter(|_| !roster.config.spec.parts);
 
@@ -115,7 +129,10 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         // Many links that are each a little busy are so side by side, as when their pings wait behind one batch.
         let slowest = network.slowest_both_ways.max(effort.slowest_link.map_or(0.0, |(_, link)| link.busy));
         let slow = slow.min(LINKS_IN_TURN * slowest) * f32::from(!has_late_partner);
-        let excuse_of = |partner: Option<usize>| partner.or(busiest).map_or(0.0, excuse_by).max(excuse_at(usual_speed));
+        let excuse_of = |partner: Option<usize>| {
+            let by_frames = partner.map_or(0.0, |partner| promptness(host_of[&node], partner));
+            partner.or(busiest).map_or(0.0, excuse_by).max(excuse_at(usual_speed)).max(by_frames)
+        };
         let links = network.links.iter().map(|&(to, part)| (Cause::Network(to), slow * part / busy, excuse_of(to)));
         // Links are also busy while their host is stopped or waits for its disk, so they get only the time that is left.
         let others_waiting = 1.0 - (all_running - effort.running) / (host_of.len() - 1).max(1) as f32;

@@ -47,6 +47,21 @@ fn a_host_whose_link_has_half_the_usual_speed_stays_and_one_with_a_tenth_does_no
 }
 
 #[test]
+fn a_lone_sender_stays_if_its_frames_are_prompt_however_few_bytes_they_carry() {
+    let team_at = |frame_delay| {
+        let mut leader = Leader::in_first_epoch();
+        leader.run(60, |leader, node| {
+            let slowest_link = (node != 1).then_some((1, LinkUse { busy: 1.0, speed: 100e3 }));
+            let effort = Effort { best_speed: 100e6, slowest_link, frame_delay, latency: 0.005, ..Effort::default() };
+            Report { waiting: true, effort, phase: Phase::COUNT, activity: leader.now.as_secs(), ..Report::default() }
+        });
+        leader.team().1
+    };
+    assert_eq!(team_at(0.015), [0, 1, 2, 3]);
+    assert_eq!(team_at(0.03), [0, 2, 3]);
+}
+
+#[test]
 fn a_host_that_writes_is_left_out_only_if_it_stands_out_and_the_others_wait() {
     let team_at = |on_disk, usual_on_disk, usual_running| {
         let mut leader = Leader::in_first_epoch();
