@@ -7,13 +7,13 @@ hosts to be slow, and with each tunnel between two hosts shared by four links. A
 
 | `plant` at 40x, with `--parts` | Commit | Seconds | Limit | Steps | Half done | 90% | Tail | After the last arrivals | CPU s a Gbase | Bytes a base |
 |---|---|---|---|---|---|---|---|---|---|---|
-| 16 Gb, 238 hosts of 4 cores ([other hosts](second-stages-on-240-hosts.md), another seed) | `8ab4b1af` | 86, 81 | 32 | 183 | 36 | 48 | 22 | 9 | 31 | 1.85 |
+| 16 Gb, [240 hosts of 4 cores](third-stages-on-240-hosts.md) | `8f286a96` | 76 | 29 | 156 | 33 | 44 | 25 | 6 | 31 | 1.84 |
 | 5.1 Gb, 320 hosts of 1 | `7ac1799a` | 83 | 34 | 164 | 41 | 52 | 23 | 6 | 34 | 2.03 |
-| 16 Gb, 500 hosts of 2 | `8f286a96` | 99 | 33 | 156 | 41 | 51 | 36 | 8 | 32 | 1.90 |
-| The same hosts and reads, as 1,000 nodes | `8f286a96` | 123 | 38 | 154 | 43 | 57 | 49 | 12 | 37 | 2.08 |
+| The same 16 Gb, 500 hosts of 2 | `8f286a96` | 99 | 33 | 156 | 41 | 51 | 36 | 8 | 32 | 1.90 |
+| The same 500 hosts, as 1,000 nodes | `8f286a96` | 123 | 38 | 154 | 43 | 57 | 49 | 12 | 37 | 2.08 |
 
-**Both runs of 16 Gb finished in one epoch, with the same checksum of the contigs.** They took 1.2 and 1.5 times as long as on 238 hosts, where the aim is 1.3. The largest node had 1.7 and 1.1 GB.
-The median node is as quick in all four. What grows is the tail, since more hosts give more chances that one is slow. This is the team of 1,000:
+**All three runs of 16 Gb finished in one epoch, with the same checksum of the contigs.** The last two took 1.3 and 1.6 times as long as the first, where the aim is 1.3. Their largest nodes had 1.7 and 1.1 GB.
+The median node takes a quarter longer, half of it at the start. What grows most is the tail, since more hosts give more chances that one is slow. This is the team of 1,000:
 
 | Phase | Steps | Seconds | Half done | 90% | Last | Computing | Sending | Disk | Stolen | Idle | Barrier | As 500 nodes |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|

@@ -82,7 +82,7 @@ sends the lane to one reader, which says what is true. **That makes the refusal 
 **Kept batches** (`dbd4fae1`) took the peak at 500 Mb from 16.3 GB to 21.3. The phases that read them gained about 8 CPU seconds of 540, half of which is probably the listing of stretches. Where fresh pages are dear, they gain nothing.
 
 **The checksum** summed the digests of canonical k-mers, which takes both strands, a comparison and six multiplications of whole words. A sum of products of both strands' parts needs none of that. It has 32 bits, and one changed base
-leaves it the same with a chance of 1 in 65,536 for each of the k k-mers that hold it. The search for missing k-mers keeps the digests as their identity.
+leaves it the same with a chance of 1 in 65,536 for each of the k k-mers that hold it. That is too weak a guard for a contig's last base, for under 1% of the job, so it was reverted.
 
 **The code** was 36 MB of a node's resident 171, though a phase runs little of it.
 

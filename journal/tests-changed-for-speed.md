@@ -66,3 +66,19 @@ One case of the test of secrets in URLs has since changed on purpose, and was no
 `a_cut_ends_the_team_without_a_time_out…` failed once, with both members succeeding. By reading, its cut had come while no frame was on its way, so none was gone. It now stalls the connection before the cut. An independent checker accepted that by reading, and noted that it relies on a sleep.
 
 `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds` now waits for each half of its batches, since [one wait could not last as long as its own limit](bugs/rare-seeds-of-the-simulator-still-fail.md#seed-81000057). That has not been checked independently.
+
+## A second check, of the changes from `7ac1799a` to `605b3da7`
+
+A model that had written none of them read every change to an existing test. It found none that was undeclared, and accepted all but four.
+
+| Commit | Objection | What was done |
+|---|---|---|
+| `8e3a8426` | Nodes of one thread send no waves, so the simulator lost them in nearly all scripted scenarios and in a third of its seeds, and nothing showed that any were left | `faults_among_the_waves_keep_every_promise` aims 150 seeds at them, and counts them. The scripted scenarios still have none, though the checker asked for that too |
+| `47f793c6` | The cheaper checksum misses a wrong base at a contig's end once in 65,536 times, where the old one missed it once in 2^64 | Reverted, at a cost of 6% to 8% of counting |
+| `af624c57` | The test of passes would pass if the limit of bytes were ignored | It counts the passes again |
+| `704f9772` | The deleted script of heterozygous arrays had a harder sample than the test that replaced it | Its sample is tested again |
+
+It accepted `15a14032`, which passes runs that used to fail: the wait of 60 s was the general guard against hangs, and was shorter than the test's own limit, which stays.
+
+Two scripts of open bugs in memory came to pass, since a full node now gives back the pages of its code, about 12 MB. The bugs are not mended, so the scripts have larger genomes.
+`a_node_is_lost_with_its_disk::in_link` failed once linking had a single step, because the record named the phase of the foremost member. It now names that of the lost node, and the test is unchanged.

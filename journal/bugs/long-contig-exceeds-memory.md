@@ -35,7 +35,7 @@ Mapping large blocks to files would let the system page them out, but what it re
 still holds whole. It takes 69M of 58M.
 
 **Test.** `a_chromosome_that_long_reads_make_one_contig_of_keeps_within_the_least_memory` and `contigs_of_several_pages_are_compared_in_every_page` cover the pages.
-[The script](../../tests/known/genomes/long-contig-exceeds-memory.py), with 32 Mb, is expected to fail. `a_long_sequence_is_never_held_whole_as_text` and
+[The script](../../tests/known/genomes/long-contig-exceeds-memory.py), with 64 Mb, is expected to fail. `a_long_sequence_is_never_held_whole_as_text` and
 `each_kmer_is_in_one_run_whose_hash_it_has_alone_and_on_either_strand` cover the work in pieces.
 
 **Independent check.** After the second attempt, six genomes whose one contig of 150 kb is indexed in parts gave the reference's files on

@@ -285,7 +285,7 @@ pub struct Cluster {
     #[arg(long, hide = true)]
     pub relay: bool,
 
-    // It sends 0.2 bytes less for each base if k is under 100. It is off because that costs 1 to 3 CPU seconds a Gbase, and 64 hosts
+    // It sends 0.2 bytes less for each base if k is under 100. It is off because that costs 1 to 3 CPU seconds a Gbase, and 240 hosts
     // were no faster. Turn it on where links carry under 60 MB a second for each core. See journal/regrouping-reads.md.
     /// Regroup the reads by their place in the genome before they are counted
     #[arg(long, hide = true)]
