@@ -506,7 +506,8 @@ fn a_reader_of_bam_needs_no_disk_of_its_own() {
     assert!(run.is_success() && run.saved() == expected, "{:?}", run.outcomes);
 }
 
-/// Slices must be long for markers to take the place of their second pass.
+/// Slices must be long for markers to take the place of their second pass. Among several nodes their lengths follow the clock, so the
+/// odd names may all miss the markers, and are then read rightly. The slices of a lone node are always the same.
 #[test]
 fn long_slices_give_the_same_batches_and_a_name_that_is_taken_for_a_marker_is_left_to_one_reader() {
     const RECORDS: usize = 40_000;
@@ -530,14 +531,19 @@ fn long_slices_give_the_same_batches_and_a_name_that_is_taken_for_a_marker_is_le
         };
         let contents = Lane::Paired(1, 2).map(file);
         let mut job = Job::new(random, vec![contents]);
-        (job.nodes, job.threads, job.batch_bytes, job.readers) = (3, 2, 1_000_000, vec![vec![0, 1, 2]]);
-        job.access_points.resize_with(job.nodes, Mutex::default);
-        let (run, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
-        if odd_record.is_none() {
-            assert!(run.is_success() && run.saved() == expected, "seed {seed}: {:?}", run.outcomes);
-        } else {
-            assert!(matches!(run.outcomes.as_deref(), Some([Outcome::NeedsOneReader { .. }])), "{:?}", run.outcomes);
-            assert!(run.saved().iter().all(|(id, batch)| *batch == expected[id] && !batch.is_last()));
+        job.batch_bytes = 1_000_000;
+        let expected = job.by_one_reader().unwrap();
+        for (nodes, threads) in [(3, 2), (1, 6)] {
+            (job.nodes, job.threads, job.readers) = (nodes, threads, vec![Vec::from_iter(0..nodes)]);
+            job.access_points = (0..nodes).map(|_| Mutex::default()).collect();
+            let run = job.run(&Batches::new(), u64::MAX);
+            let (outcomes, saved) = (run.outcomes.as_deref(), run.saved());
+            if odd_record.is_none() || (nodes > 1 && run.is_success()) {
+                assert!(run.is_success() && saved == expected, "seed {seed}, {nodes} nodes: {outcomes:?}");
+            } else {
+                assert!(matches!(outcomes, Some([Outcome::NeedsOneReader { .. }])), "{nodes} nodes: {outcomes:?}");
+                assert!(saved.iter().all(|(id, batch)| *batch == expected[id] && !batch.is_last()));
+            }
         }
     }
 }
