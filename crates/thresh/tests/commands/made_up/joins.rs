@@ -425,3 +425,17 @@ fn mates_that_leave_an_array_of_short_units_early_do_not_pass_for_an_allele() {
     let errors = sample.errors_of_distance(&genome, &probes);
     assert!(errors.iter().all(|&it| it == 0), "{errors:?}");
 }
+
+#[test]
+fn arrays_of_five_short_units_lose_none_in_a_heterozygous_sample() {
+    let (mut sample, mut lengths) = (Sample::new(1), (0..).map(|number| 40 + number / 2));
+    let (genome, mut probes) = sample.with_arrays(120, 2100, |it| it.random(lengths.next().unwrap()).repeat(5));
+    // A contig may also end soon after an array.
+    probes.extend(probes.clone().into_iter().map(|[left, right]| [left + 960, right - 1000]));
+    for haplotype in [sample.mutated(&genome, 250), genome.clone()] {
+        sample.read(&haplotype, 30);
+    }
+    sample.assemble("");
+    let errors = sample.errors_of_distance(&genome, &probes);
+    assert!(errors.iter().all(|&it| it == 0), "{errors:?}");
+}
