@@ -252,12 +252,15 @@ mod tests {
                 lists.append(0, &words).unwrap();
                 let mut levels = Vec::from_iter(batches.iter().map(|entries| vec![0; entries.len()]));
                 let counter = Counter { most_bytes, ..Counter::new(team, piling) };
+                let mut answers = 0;
                 let apply = |answer: Answer| {
+                    answers += 1;
                     answer.apply(&batches[answer.0.batch], &mut levels[answer.0.batch]);
                     Ok(())
                 };
                 counter.answer(&lists, 0, apply).unwrap();
-                assert!(lists.words() * size_of::<Word>() > 4 * 30_000, "that limit takes several passes");
+                // Each pass answers every list.
+                assert_eq!(answers > List::read_all(&words).count(), most_bytes != usize::MAX);
                 for (entries, levels) in batches.iter().zip(levels) {
                     assert!(entries.iter().all(|it| levels[it.number as usize] == piling.level(counts[&it.key])));
                 }
