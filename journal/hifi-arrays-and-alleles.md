@@ -98,3 +98,9 @@ What is left is spread thinly: 16% in the cutter, 17% in comparing tokens, 7% in
 The graph is still on one node, and whether it fits is still known only after the overlaps.
 
 The contigs are now saved before Hi-C orders them, since one false alarm had repeated 55 s of layout and consensus.
+
+## What a tester found afterwards
+
+- Beside short reads of under 39 bases there were no probes, and none of none counted as nothing lacking. So deep HiFi reads of any genome replaced the sample. The short reads are now kept.
+- 8 of 524 lone SNPs at 18x a haplotype had an allele in no file, even with 15 reads for each. Each of them makes or moves a run of one base, and reads without errors lose none. That is open.
+- With one repeat of 40 kb in three chromosomes, the GFA had none of its six links in four seeds of five. By reading, a link needs an arc to the very last read of another contig, and the cuts at repeats leave none. That is open.

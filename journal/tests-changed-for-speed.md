@@ -80,8 +80,8 @@ A model that had written none of them read every change to an existing test. It 
 
 It accepted `15a14032`, which passes runs that used to fail: the wait of 60 s was the general guard against hangs, and was shorter than the test's own limit, which stays.
 
-Two scripts of open bugs in memory came to pass, since a full node now gives back the pages of its code, about 12 MB. The bugs are not mended, so the scripts have larger genomes.
+Two scripts of open bugs in memory came to pass, since a full node now gives back the pages of its code, about 12 MB. The bugs are not mended, so the scripts have larger genomes. Both pass with their triggers left out, which a checker asked to see.
 `a_node_is_lost_with_its_disk::in_link` failed once linking had a single step, because the record named the phase of the foremost member. It now names that of the lost node, and the test is unchanged.
 
 `long_slices_give_the_same_batches_…` failed once under load, because a file with odd names was read whole. The test was wrong: it demanded that such a name meets markers, but the bounds of slices follow the nodes' measured paces.
-With forced paces, 8 of 12 settings gave that outcome, each with exactly the batches of one reader. A lone node with six threads, whose pace is always 1, must now give up. Three nodes must either give up or save exactly those batches. That has not been checked independently.
+With forced paces, 8 of 12 settings gave that outcome, each with exactly the batches of one reader. A lone node with six threads, whose pace is always 1, must now give up. Three nodes must either give up or save exactly those batches. A third model has accepted that.

@@ -16,5 +16,5 @@ Stacks at each new peak showed under 59M while the reads were placed, 61M in cut
 
 **Cost.** More and smaller tasks for deep reads. That case took 33 s of processor time for 31 s, in one run each.
 
-**What is left.** A chunk has at least one contig, so one contig of a few megabases still takes the node over its limit. The rule that cuts a contig would have to take its reads in parts, and
+**What is left.** A chunk has at least one contig, so one contig of 3 Mb at 800x takes 79M of 63M in a build for tests. At 50x it keeps the limit. The rule that cuts a contig would have to take its reads in parts, and
 using only some of them would change the contigs. [The script](../../tests/known/genomes/very-deep-long-reads-in-a-pipe-exceed-memory.py) is expected to fail.

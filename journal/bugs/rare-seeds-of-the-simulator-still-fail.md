@@ -38,6 +38,12 @@ That median now leaves out the member that is judged. Nothing changes for a memb
 A host that is the only one left to send, or that relays as in seed 76, has no such link beside it.
 Two scenarios with a sick host had 100 fresh seeds each, from 81000000. Only 81000057 failed, both with the change and without it.
 
+### Seed 1111
+
+That of `a_sick_host_is_named_and_left_out_until_it_recovers` failed once the fix of seed 76 had made heartbeats larger. A host with a thin link was left out at 5 s, taken back at 11.5, and left out again at 22.
+A client sent it a batch in both teams. At 23 s it took a view for fresh that another of its batches had fetched 2 s before, sent the batch there again, and then ran out of its 20 s, though a sound team had been at work for 3.
+Before a client gives a batch up, it now asks the job, and has one more try if the team is a later one. Renewing its time-out on hearing of a later team did not help, since it had not heard of one. Taking that host back so soon is not mended.
+
 ### Seed 76
 
 Three hosts relay their messages, within a send budget of 4 KiB, over connections that take one frame at a time. A frame of 1 KB then passes every 10 ms, on any link.
@@ -99,7 +105,6 @@ The gain was luck, and the first rule hides a lossy host from the leader, who do
 | 61034575 | A sound host is left out | Its link to a lossy leader fails a check. By reading, a tie spares the leader. Breaking the tie by [delayed heartbeats](lossy-hosts-connection-is-renewed-in-vain.md) did not change this seed, and was undone |
 | 61104659 | The job waits for a client | Four of five disks are lost, and with them every record of a closing. The fifth node had left before it. By the log, the job is right to wait, and the simulated user sends nothing again since no batch is lost |
 | 73002096 | A serving job has written its results, and a node fails with "stopped by a client" | Its two nodes are cut apart before they have confirmed the results, and the job pauses. A stop then arrives, as in 13025370. No fix was tried |
-| 1111 of `a_sick_host_is_named_and_left_out_until_it_recovers`, which is among those that must pass | A client gets no answer for 20 s, since "node 1 has not saved a batch in time" | It fails since the fix of [seed 76](#seed-76), whose heartbeats have two more figures. The logs first differ at 9.6 s, by 5 ms, and no debt of a second is logged. Node 1 is left out at 5 s, is heard again, and is left out again at 22 s. Renewing the client's time-out when its wait ends with a later epoch did not help, and was undone. So the client probably keeps an old view with node 1 in it. That was not traced |
 | 9138, with HiFi reads beside pairs | About one run in three ends with "only programs block" | The simulator is wrong. A small plain pair of files is read whole, and `deliver_all_but_last` in `reads/src/workers.rs` starts real threads for that. By a backtrace, one of them waits in `BatchWriter::replicate`. `draw_threads` expected such threads only of compressed files. Mended: the reader asks the scheduler how many it may start, and the simulator's allows one |
 | 1 of `losses_among_unequal_hosts_change_no_byte`, in a build just before `35a58167` | The script waits in vain for a new team | Two of three hosts are lost after the first team has published. By its silence in the log, the last finds the result in its OUT and ends, which the script does not expect. It is unchanged, and passed in a later build |
 | 73034916 | A sound host is left out | The leader's own link is lossy, and it takes another node for the one that keeps falling silent, as in 61034575. No fix was tried |
