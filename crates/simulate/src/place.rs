@@ -2,9 +2,12 @@
 //!
 //! *Landmarks* are k-mers of the genome, about a kilobase apart. A contig follows those of its true place one after the other, and
 //! has stray ones of the other copies of its repeats. So it is cut into the *blocks* that explain most landmarks, at a cost for each cut.
+//! Within a repeat, another copy may have more landmarks by chance. So a cut stays only if the bases confirm it.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
 use std::io::Write;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -25,6 +28,8 @@ const WINDOW: u64 = 200;
 const GREATEST_INDEL: i64 = 1000;
 /// A cut must explain more landmarks than this. A contig needs as many to be placed.
 const CUT_COST: i64 = 4;
+/// No longer block is owed to chance.
+const LONGEST_STRAY: usize = 1_000_000;
 
 /// The bases of a block are compared with the genome in stretches of so many landmarks, of which one in so many is taken.
 const COMPARED_LANDMARKS: usize = 20;
@@ -47,7 +52,14 @@ impl Diagonal {
     fn position_of(self, at: usize) -> i64 {
         self.origin + if self.is_reversed { -(at as i64) } else { at as i64 }
     }
+
+    fn is_near(self, other: Self) -> bool {
+        (self.moved(-GREATEST_INDEL)..=self.moved(GREATEST_INDEL)).contains(&other)
+    }
 }
+
+/// The landmarks of a block, by their positions in the contig.
+type Block = Vec<(usize, Diagonal)>;
 
 /// A landmark in a contig, with the best path that ends in it.
 struct Hit {
@@ -66,9 +78,9 @@ struct Landmark {
 }
 
 /// Writes a line of PAF for each block of each contig. Its tenth column counts the letters of its landmarks.
-/// The tag `cb` counts the bases of it that were compared with the genome, and `cu` their cuts, as [`crate::Score`] makes them.
+/// Contigs of organelles have none. The tag `cb` counts the bases of it that were compared with the genome, and `cu` their cuts, as [`crate::Score`] makes them.
 pub fn place_contigs(genome: &Genome, files: &[PathBuf], out: &mut impl Write) -> Result<()> {
-    let landmarks = landmarks(genome);
+    let (landmarks, of_organelles) = (landmarks(genome), keys_of_organelles(genome));
     for_each_contig(files, |header, letters| {
         let locate = |(at, key, is_canonical)| {
             let landmark = &landmarks[landmarks.binary_search_by_key(&key, |it| it.key).ok()?];
@@ -77,14 +89,16 @@ pub fn place_contigs(genome: &Genome, files: &[PathBuf], out: &mut impl Write) -
             Some((at, Diagonal { chromosome: landmark.chromosome.into(), is_reversed, origin }))
         };
         let mut found = Vec::from_iter(candidates(letters));
+        if 10 * found.iter().filter(|it| of_organelles.contains(&it.1)).count() > 9 * found.len() {
+            return Ok(());
+        }
         keep_unique(&mut found, |it| it.1);
         found.par_sort_unstable();
         let found = found.into_par_iter().filter_map(locate).collect();
-        let (blocks, header) = (blocks(found), String::from_utf8_lossy(header));
+        let (blocks, header) = (confirmed(genome, letters, blocks(found))?, String::from_utf8_lossy(header));
         let (name, len) = (header.split_whitespace().next().unwrap_or_default(), letters.len());
         for (number, block) in blocks.iter().enumerate() {
-            let ((first, head), (_, tail)) = (block[0], block[block.len() - 1]);
-            let (from, to) = (if number == 0 { 0 } else { first }, blocks.get(number + 1).map_or(len, |it| it[0].0));
+            let ([head, tail], Range { start: from, end: to }) = (diagonals(block), extent(&blocks, number, len));
             let (target, size) = (genome.karyotype.name(head.chromosome), genome.karyotype.len(head.chromosome));
             let ends = [head.position_of(from), tail.position_of(to)].map(|it| it.clamp(0, size as i64));
             let (start, end, strand) =
@@ -100,17 +114,59 @@ pub fn place_contigs(genome: &Genome, files: &[PathBuf], out: &mut impl Write) -
     })
 }
 
+/// The diagonals on which a block begins and ends.
+fn diagonals(block: &[(usize, Diagonal)]) -> [Diagonal; 2] {
+    [block[0].1, block[block.len() - 1].1]
+}
+
+/// The bases that one of the blocks has of a contig of this length.
+fn extent(blocks: &[Block], number: usize, len: usize) -> Range<usize> {
+    (if number == 0 { 0 } else { blocks[number][0].0 })..blocks.get(number + 1).map_or(len, |it| it[0].0)
+}
+
+/// The cuts that a stretch of a contig needs to be found where it would lie if it began and ended on these diagonals.
+fn cuts(genome: &Genome, contig: &[u8], stretch: Range<usize>, [head, tail]: [Diagonal; 2]) -> Result<usize> {
+    let (ends, len) =
+        ([head.position_of(stretch.start), tail.position_of(stretch.end)], genome.karyotype.len(head.chromosome));
+    let start = (ends[0].min(ends[1]) - GREATEST_INDEL).clamp(0, len as i64 - 1) as u64;
+    let end = (ends[0].max(ends[1]) + GREATEST_INDEL).clamp(1, len as i64) as u64;
+    Ok(GenomeIndex::new(&[genome.letters(head.chromosome, start..end)])?.cuts(&contig[stretch].to_ascii_uppercase()))
+}
+
+/// Lets each block, the heaviest first, take in the neighbours whose bases fit its own continuation as well as their place.
+fn confirmed(genome: &Genome, contig: &[u8], mut blocks: Vec<Block>) -> Result<Vec<Block>> {
+    let mut order = Vec::from_iter(blocks.iter().map(|it| (Reverse(it.len()), it[0])));
+    order.sort_unstable();
+    for (_, landmark) in order {
+        for side in [1, 0] {
+            while let Some(own) = blocks.iter().position(|it| it.binary_search(&landmark).is_ok())
+                && let Some(next) = (own + 2 * side).checked_sub(1).filter(|&it| it < blocks.len())
+            {
+                let (onward, other) = (diagonals(&blocks[own])[side], diagonals(&blocks[next]));
+                let stretch = extent(&blocks, next, contig.len());
+                if !onward.is_near(other[1 - side]) {
+                    let cuts = |diagonals| cuts(genome, contig, stretch.clone(), diagonals);
+                    if stretch.len() > LONGEST_STRAY || cuts([onward; 2])? > cuts(other)? {
+                        break;
+                    }
+                    blocks[next] = vec![(blocks[next][0].0, onward)];
+                }
+                let later = blocks.remove(own.max(next));
+                blocks[own.min(next)].extend(later);
+            }
+        }
+    }
+    Ok(blocks)
+}
+
 /// Gives the bases in a sample of a block, and their cuts. Stretches with gaps are passed over.
 fn compare(genome: &Genome, contig: &[u8], block: &[(usize, Diagonal)]) -> Result<[usize; 2]> {
     let of_stretch = |landmarks: &[(usize, Diagonal)]| {
-        let ((from, head), (to, tail)) = (landmarks[0], landmarks[landmarks.len() - 1]);
-        let (letters, ends) = (contig[from..to].to_ascii_uppercase(), [head.position_of(from), tail.position_of(to)]);
-        if letters.is_empty() || letters.contains(&b'N') {
+        let stretch = landmarks[0].0..landmarks[landmarks.len() - 1].0;
+        if stretch.is_empty() || contig[stretch.clone()].iter().any(|it| it.eq_ignore_ascii_case(&b'N')) {
             return Ok([0; 2]);
         }
-        let start = (ends[0].min(ends[1]) as u64).saturating_sub(WINDOW);
-        let end = (ends[0].max(ends[1]) as u64 + WINDOW).min(genome.karyotype.len(head.chromosome));
-        Ok([letters.len(), GenomeIndex::new(&[genome.letters(head.chromosome, start..end)])?.cuts(&letters)])
+        Ok([stretch.len(), cuts(genome, contig, stretch, diagonals(landmarks))?])
     };
     let stretches = block.par_chunks(COMPARED_LANDMARKS).skip(COMPARED_ONE_IN / 2).step_by(COMPARED_ONE_IN);
     stretches.map(of_stretch).try_reduce(|| [0; 2], |one, other| Ok([one[0] + other[0], one[1] + other[1]]))
@@ -126,6 +182,12 @@ fn candidates(letters: &[u8]) -> impl Iterator<Item = (usize, u64, bool)> {
         let key = mix(mix((least >> 64) as u64) ^ least as u64);
         (key.is_multiple_of(ONE_IN) && at + 1 >= K).then(|| (at + 1 - K, key, least == forward))
     })
+}
+
+fn keys_of_organelles(genome: &Genome) -> HashSet<u64> {
+    let organelles = genome.sequences().into_iter().filter(|it| it.0 >= genome.karyotype.count());
+    let letters = Vec::from_iter(organelles.flat_map(|(sequence, len)| genome.letters(sequence, 0..len)));
+    candidates(&letters).map(|it| it.1).collect()
 }
 
 /// Gives them by their keys.
@@ -153,7 +215,7 @@ fn keep_unique<T: Send>(all: &mut Vec<T>, key: impl Fn(&T) -> u64 + Sync) {
 }
 
 /// Takes the landmarks of a contig in order, and gives those of each block.
-fn blocks(found: Vec<(usize, Diagonal)>) -> Vec<Vec<(usize, Diagonal)>> {
+fn blocks(found: Vec<(usize, Diagonal)>) -> Vec<Block> {
     let (mut hits, mut lasts, mut best) = (Vec::<Hit>::new(), BTreeMap::<Diagonal, usize>::new(), None::<usize>);
     for (at, diagonal) in found {
         let near = lasts.range(diagonal.moved(-GREATEST_INDEL)..=diagonal.moved(GREATEST_INDEL));

@@ -113,6 +113,23 @@ fn contigs_are_placed_in_blocks_among_young_repeats() {
 }
 
 #[test]
+fn true_pieces_are_one_block_each_though_other_copies_have_more_landmarks() {
+    let mut recipe = Recipe { families_per_mb: 0.1, ..Recipe::new(Profile::Cereal, 9_000_000, 7) };
+    recipe.cereal.as_mut().unwrap().young_transposons = 0.8;
+    let (simulation, dir) = (Simulation::new(&recipe).unwrap(), TempDir::new().unwrap());
+    let (genome, path, mut paf) = (simulation.genome(), dir.path().join("contigs.fa"), Vec::new());
+    let organelles = genome.sequences().into_iter().skip(3).map(|(number, len)| genome.letters(number, 0..len));
+    let pieces =
+        (0..3).flat_map(|number| (0..29).map(move |at| genome.letters(number, at * 100_000..(at + 1) * 100_000)));
+    let records =
+        (0..).zip(pieces.chain(organelles)).map(|(name, it)| format!(">{name}\n{}\n", String::from_utf8(it).unwrap()));
+    fs::write(&path, String::from_iter(records)).unwrap();
+    thresh_simulate::place_contigs(genome, &[path], &mut paf).unwrap();
+    let names = str::from_utf8(&paf).unwrap().lines().map(|it| it.split('\t').next().unwrap().parse().unwrap());
+    assert_eq!(Vec::<usize>::from_iter(names), Vec::from_iter(0..87));
+}
+
+#[test]
 fn wrong_bases_are_counted_in_a_sample_of_the_placed_contigs() {
     let mut recipe = Recipe::new(Profile::Cereal, 3_000_000, 6);
     recipe.plant.as_mut().unwrap().heterozygosity = 0.005;
