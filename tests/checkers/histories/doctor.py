@@ -1,18 +1,22 @@
 """Shows that the judge catches doctored records. Each forgery is made in every sound record that it fits."""
 
 import copy
+from collections.abc import Callable
 
 from judge import judge
 
 
-def forgeries():
-    def first(events, kind, test=lambda it: True):
-        return next(it for it in events if it["event"] == kind and test(it))
+def first(events, kind, test=lambda it: True):
+    return next(it for it in events if it["event"] == kind and test(it))
 
-    result = lambda e: first(e, "out", lambda it: it["result"])
+
+result = lambda e: first(e, "out", lambda it: it["result"])
+need = lambda condition: next(iter([0] * bool(condition)))
+
+
+def forgeries():
     answered = lambda e: first(e, "exit", lambda it: it.get("answers"))
     start_of = lambda e, it: first(e, "start", lambda s: s["id"] == it["id"])
-    need = lambda condition: next(iter([0] * bool(condition)))
 
     def early_ack(e):
         return first(e, "saved", lambda it: not any(f["event"] in ("fault", "out") and f["t"] <= it["t"] for f in e))
@@ -125,10 +129,55 @@ def forgeries():
     ]
 
 
+def forgeries_of_genomes() -> list[tuple[str, str, Callable]]:
+    def other_file(lane: str, name: str) -> Callable:
+        return lambda e: (
+            need(lane in e[0]["inputs"] and e[0]["kind"] != "count") or result(e)["result"]["files"].update({name: "0"})
+        )
+
+    def other_bytes_of_url(e: list[dict]) -> None:
+        need(any(way in ("url", "signed", "s3") for way, _ in e[0]["inputs"].values()))
+        result(e)["result"]["files"]["contigs.fa"] = "0"
+
+    def old_version(e: list[dict]) -> None:
+        e.append({"event": "replaced", "t": -1, "lane": "h"})
+        result(e)["result"]["files"] = first(e, "truth", lambda it: not it["is_new"])["files"]
+
+    def refusal(e: list[dict]) -> None:
+        need(not any(it["event"] == "replaced" for it in e))
+        first(e, "exit", lambda it: it["id"].startswith("node")).update(t=0, code=1, last="it has changed")
+
+    def logged_secret(e: list[dict]) -> None:
+        e.append({"event": "log", "id": "node-0", "line": f"cannot read ?{first(e, 'secrets')['word']}"})
+
+    def cleaned_again(e: list[dict]) -> None:
+        need(e[0]["mild"])
+        anchor = first(e, "phase", lambda it: it["phase"] == "anchor")
+        other = next(it for it in e[0]["host_of"] if it != first(e, "start", lambda it: it["id"] == anchor["id"])["host"])
+        e[:] = [it for it in e if it["event"] != "fault"]
+        e.append({"event": "fault", "t": anchor["t"] + 1, "what": "loss", "hosts": [other], "ranks": []})
+        e.append({**anchor, "t": anchor["t"] + 2, "phase": "clean"})
+
+    return [
+        ("P123", "the contigs of HiFi reads are others", other_file("h", "contigs.fa")),
+        ("P124", "a contact is another", other_file("c", "contacts.pairs")),
+        ("P125", "the order along a relative is another", other_file("r", "scaffolds.agp")),
+        ("P126", "the AGP is unsound", lambda e: result(e)["result"].update(flaw="a base is in two scaffolds")),
+        ("P95", "a contact counts twice in run.json", lambda e: result(e)["result"]["figures"].append(1)),
+        ("P127", "a URL gives other contigs", other_bytes_of_url),
+        ("P128", "a replaced object gives its old result", old_version),
+        ("P27", "an unchanged object is refused", refusal),
+        ("P129", "a file has a signature", lambda e: first(e, "secrets").update(files=["run.json"])),
+        ("P129", "or a log", logged_secret),
+        ("P130", "a saved batch has one copy", lambda e: e.append({"event": "copies", "lacking": 1})),
+        ("P131", "one lost host takes the graph with it", cleaned_again),
+    ]
+
+
 def try_forgeries(records):
     """Gives each forgery, with whether it was caught in each record that it fits."""
     sound, outcomes = [it for it in records if not judge(it)[0]], {}
-    for promise, text, forge in forgeries():
+    for promise, text, forge in forgeries_of_genomes() if "sample" in records[0][0] else forgeries():
         caught = outcomes[f"{promise}: {text}"] = []
         for record in sound:
             events = copy.deepcopy([it for it in record if it["event"] != "log"])

@@ -1,8 +1,11 @@
 """Holds a record against the promises. It looks at nothing but the record."""
 
+import math
 import re
+from collections.abc import Callable
 
 OTHER_READS = re.compile("other reads|cannot be added to|has no batch|more has been saved|cannot read the list")
+CHANGED = re.compile("has changed|have changed")
 
 
 def judge(events):
@@ -148,7 +151,13 @@ def judge(events):
         demand("P27", code in (0, 1, 75) or signals(start["id"], -code), f"{id} ended with {code}: {exit['last']}")
         if code == 0:
             demand("P26", published <= exit["t"], f"{id} succeeded without a result")
-        if code == 1 and exit["t"] < published and not (runs("abort") and "stopped by a client" in exit["last"]):
+        is_refusal = any(it["t"] < exit["t"] for it in of("replaced")) and CHANGED.search(exit["last"])
+        if (
+            code == 1
+            and exit["t"] < published
+            and not is_refusal
+            and not (runs("abort") and "stopped by a client" in exit["last"])
+        ):
             demand("P27", False, f"{id} exited with 1, though its command was sound{tag}: {exit['last']}")
         if mild and not touched(start):
             demand("P19", code == 0, f"{id}, which no fault touched, ended with {code}: {exit['last']}")
@@ -196,4 +205,49 @@ def judge(events):
         demand("P26", places, f"nodes succeeded from {first} on, and no OUT has a result")
         if plan["out"] == "local" and any(way in ("stream", "pipe") for way, _ in plan["inputs"].values()):
             demand("P77", len(places) >= 2 or end["reads_left"], f"the saved reads are gone, and the result is only in {places}")
+    if "sample" in plan:
+        judge_genome(events, truths, demand)
     return breaches, tested
+
+
+def judge_genome(events: list[dict], truths: list[dict], demand: Callable[[str, object, str], None]) -> None:
+    """The promises about HiFi reads, chromosomes, URLs and the copies that travel behind the work."""
+    of = lambda kind: [it for it in events if it["event"] == kind]
+    plan, faults, outs = events[0], of("fault"), [it for it in of("out") if it["result"]]
+    nodes, ended = {it["id"]: it for it in of("start") if it["role"] == "node"}, {it["id"]: it["t"] for it in of("exit")}
+    for it in outs:
+        result = it["result"]
+        for promise, applies, names in [
+            ("P123", "h" in plan["inputs"], ["contigs.fa", "contigs.tsv", "alternates.fa", "graph.gfa", "spectrum.tsv"]),
+            ("P124", "c" in plan["inputs"], ["scaffolds.fa", "scaffolds.agp", "doubts.tsv", "contacts.pairs"]),
+            ("P125", "r" in plan["inputs"], ["scaffolds.fa", "scaffolds.agp", "doubts.tsv"]),
+            ("P127", any(way in ("url", "signed", "s3") for way, _ in plan["inputs"].values()), list(result["files"])),
+        ]:
+            wrong = [[name for name in names if t["files"].get(name) != result["files"].get(name)] for t in truths]
+            if applies:
+                demand(promise, [] in wrong, f"{min(wrong, key=len, default='all')} in {it['place']} are wrong")
+        demand("P95", any(t["figures"] == result["figures"] for t in truths), f"run.json has other figures: {result['figures']}")
+        if result["flaw"] is not None:
+            demand("P126", not result["flaw"], f"the scaffolds in {it['place']} are unsound: {result['flaw']}")
+        for replaced in of("replaced"):
+            makers = [node for id, node in nodes.items() if node["t"] < outs[0]["t"] < ended.get(id, math.inf) + 1]
+            may_be_old = any(node["t"] < replaced["t"] for node in makers)
+            demand(
+                "P128",
+                any(t["files"] == result["files"] and (t["is_new"] or may_be_old) for t in truths),
+                f"the result is not of one version of {replaced['lane']} that its nodes were given",
+            )
+    for it in of("secrets"):
+        shown = it["files"] + [line["line"] for line in of("log") if it["word"] in line["line"]]
+        demand("P129", not shown, f"a URL's secret is in {shown}")
+    for it in of("copies"):
+        demand("P130", not it["lacking"], f"`status` said `saved`, and {it['lacking']} batches were synced on too few hosts")
+
+    # The graph has its second copy before the reads are placed, and its third before they are recruited.
+    if plan["mild"] and faults and all(it["what"] in ("kill", "replace", "loss", "withdrawal") for it in faults):
+        lost = {host for it in faults for host in it["hosts"]}
+        phase = {1: "anchor", 2: "recruit"}.get(len(lost))
+        if any(it["phase"] == phase and it["t"] < faults[0]["t"] for it in of("phase")):
+            again = [it for it in of("phase") if it["phase"] == "clean" and it["t"] > faults[0]["t"]]
+            again = [it for it in again if nodes[it["id"]]["host"] not in lost]
+            demand("P131", not again, f"hosts {lost} were lost after `{phase}` had begun, and the graph was cleaned again")

@@ -10,8 +10,9 @@ import re
 import signal
 import subprocess
 import time
+from pathlib import Path
 
-from data import BATCH, LANES, OPTIONS, VARIANTS
+from data import LANES, OPTIONS, VARIANTS
 from world import Process, World, spawn
 
 PAUSE_LIMIT, TIMEOUT = 50, 70
@@ -60,13 +61,16 @@ def plan_job(rng):
 
 
 class Schedule:
+    plan_job = staticmethod(plan_job)
+    absences: tuple[float, ...] = (0, 0.3, 2, 2, 9, 14)
+
     def __init__(self, seed, folder, data, shim, settings):
         self.rng, self.data = random.Random(seed), data
-        plan = self.plan = plan_job(self.rng)
+        plan = self.plan = self.plan_job(self.rng)
         while any(str(plan[key]) != value for key, value in settings.items()):
-            plan = self.plan = plan_job(self.rng)
+            plan = self.plan = self.plan_job(self.rng)
         self.kind, self.host_of, self.rack_of = plan["kind"], list(plan["host_of"]), list(plan["rack_of"])
-        self.world = World(folder, shim, self.kind, plan["rate"])
+        self.world = self.make_world(folder, shim)
         self.ranks, self.nodes, self.submits, self.status, self.is_over = range(len(self.host_of)), {}, [], None, False
         self.streams = [it for it, (way, _) in plan["inputs"].items() if way == "stream"]
         self.offered, self.closed, self.has_succeeded = {it: [] for it in self.streams}, {}, False
@@ -80,6 +84,9 @@ class Schedule:
         (folder / "secret").write_text(os.urandom(32).hex())
         if self.kind == "matrix":
             (folder / "sheet").write_text("".join(f"{it}\t{data.table(it)}\n" for it in plan["inputs"]))
+
+    def make_world(self, folder: Path, shim: Path) -> World:
+        return World(folder, shim, self.kind, self.plan["rate"])
 
     # Commands
 
@@ -99,7 +106,8 @@ class Schedule:
             "secret",
         ]
 
-    def start(self, rank, *more):
+    def work_of(self, rank: int) -> tuple[list, tuple | None]:
+        """A node's subcommand with its options and inputs, and what is piped into it."""
         host, plan, reads, feed = self.host_of[rank], self.plan, [], None
         for lane, (way, owner) in plan["inputs"].items():
             if way == "shared":
@@ -112,17 +120,16 @@ class Schedule:
             elif way == "pipe" and owner == rank:
                 reads.append("-")
                 feed = self.data.lane(lane), self.rng.choice([0, 1, 4, 8])
-        command = [
-            self.kind if self.kind in ("count", "matrix") else "assemble",
-            *OPTIONS[self.kind],
+        command = [self.kind if self.kind in ("count", "matrix") else "assemble", *OPTIONS[self.kind], "-t", 1, "-m", "500M"]
+        return command + ["--interleaved=" + ",".join(reads)] * bool(reads), feed
+
+    def start(self, rank, *more):
+        host, plan, (command, feed) = self.host_of[rank], self.plan, self.work_of(rank)
+        command += [
             *self.contact(rank),
             *["--rank", rank] * (not self.is_srun),
             "--host",
             f"h{host}",
-            "-t",
-            1,
-            "-m",
-            "500M",
             "-o",
             f"{plan['out']}/out",
             "--state-dir",
@@ -130,9 +137,9 @@ class Schedule:
             "--pause-limit",
             PAUSE_LIMIT,
         ]
-        command += ["--samples", "sheet"] if self.kind == "matrix" else ["--batch-size", BATCH, "--copies", plan["copies"]]
+        saving = ["--batch-size", self.data.batch_size, "--copies", plan["copies"]]
+        command += ["--samples", "sheet"] if self.kind == "matrix" else saving
         command += ["--rack", f"r{self.rack_of[host]}"] * bool(self.rack_of[host]) + ["--serve"] * (self.kind == "serve")
-        command += ["--interleaved=" + ",".join(reads)] * bool(reads)
         command += [f"--stream={it}" for it in self.streams if plan["all_name_streams"] or plan["inputs"][it][1] == rank]
         hosts = sorted(set(self.host_of))
         slurm = {
@@ -176,7 +183,7 @@ class Schedule:
             TIMEOUT,
             "--stream",
             stream,
-            "--interleaved",
+            *self.data.submitted_as,
             path if seconds is None else "-",
         ]
         process = Process(
@@ -271,6 +278,10 @@ class Schedule:
         has_stream = any(way in ("stream", "pipe") for way, _ in self.plan["inputs"].values())
         return len(racks_left) == 1 < len(racks) and has_stream and not (self.status or {}).get("saved")
 
+    def bide(self, is_brief: bool) -> None:
+        """Waits for the moment of the next fault."""
+        time.sleep(self.rng.uniform(0, 0.2 if is_brief else self.rng.choice([0.3, 3])))
+
     def fault(self, is_last):
         rng, world, mild, hosts = self.rng, self.world, self.plan["mild"], self.victims()
         what = rng.choice(
@@ -287,7 +298,7 @@ class Schedule:
         if mild and self.is_only_second_rack(hosts):
             what, for_good = "pause" if self.is_srun and what in ("kill", "term", "replace") else what, False
         for_good |= mild and self.is_srun and what in ("kill", "term", "replace")
-        away = rng.choice([0, 0.3, 2, 2, 9, 14] + [35] * (not mild))
+        away = rng.choice([*self.absences] + [35] * (not mild))
         was_whole = (
             what == "term"
             and not world.rules
@@ -482,7 +493,7 @@ class Schedule:
                 )
                 time.sleep(rng.choice([0, rng.uniform(0, 0.2), rng.uniform(0, 1.5)]))
             else:
-                time.sleep(rng.uniform(0, 0.2 if is_brief else rng.choice([0.3, 3])))
+                self.bide(is_brief)
             if self.is_done():
                 break
             self.fault(n + 1 == count)

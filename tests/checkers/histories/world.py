@@ -10,6 +10,7 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 from data import THRESH, batches_in, describe, last_file, sha
 
@@ -60,7 +61,7 @@ class Process:
         for line in open(self.popen.stderr.fileno(), errors="replace", closefd=False):
             self.log.append(line.rstrip()[28:] if line[:2] == "20" else line.rstrip())
             if self.role in ("node", "submit", "stop"):
-                self.world.note("log", id=self.id, line=self.log[-1])
+                self.world.hear(self.id, self.log[-1])
 
     def _follow(self):
         log = spawn(self._read_log)
@@ -114,6 +115,12 @@ class World:
     def note(self, event, **facts):
         with self.lock:
             print(json.dumps({"t": round(time.monotonic() - self.began, 3), "event": event, **facts}), file=self.file)
+
+    def hear(self, id: str, line: str) -> None:
+        self.note("log", id=id, line=line)
+
+    def describe(self, out: Path) -> dict:
+        return describe(out, self.kind)
 
     def on(self, host, *command):
         return ["nsenter", "-t", str(self.holders[host].pid), "--net", "--mount", *map(str, command)]
@@ -254,7 +261,7 @@ class World:
                 out = self.folder / name / "out"
                 if (found := version(out)) != self.outs.get(name):
                     try:
-                        result = found and describe(out, self.kind)
+                        result = found and self.describe(out)
                     except OSError:
                         continue
                     if version(out) == found:
