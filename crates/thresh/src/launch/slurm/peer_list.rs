@@ -283,7 +283,8 @@ fn objection(all: &BTreeMap<usize, Registration>, resumed: Option<&Current>, is_
 /// Gives a refusal if both copies of a batch may be out of reach, and more tasks on some hosts would mend that.
 ///
 /// A task reads one folder. Those that are left over on one host are like the loss of that host, which a job outlives
-/// unless its last team has had no other. One whose number another folder has taken over is not missed.
+/// unless its last team has had no other. Then those of earlier teams count too, since the last may not have made up for
+/// their copies yet. One whose number another folder has taken over is not missed.
 fn stranded_reads(
     all: &BTreeMap<usize, Registration>,
     places: &BTreeMap<usize, Place>,
@@ -301,10 +302,10 @@ fn stranded_reads(
     let (first, _) = unread.first()?;
     let (last, claims) = (&current.last_team.disks, Vec::from_iter(all.values().filter_map(|it| it.claim)));
     let left_of_last_team = last.keys().filter(|&&folder| claims.iter().all(|it| it.folder != folder)).count();
+    let had_one_host = current.disks.len() == 1 || !last.is_empty() && last.values().all(|disk| disk == *first);
     let is_too_much = found.len() < tasks
         || unread.iter().any(|(disk, _)| disk != first)
-        || current.disks.len() == 1 && unread.len() > 1
-        || last.values().all(|disk| disk == *first) && left_of_last_team > 1;
+        || had_one_host && unread.len().max(left_of_last_team) > 1;
     // The folder of a task that is absent is unread too, and the job itself waits for that node.
     (is_too_much && all.len() == tasks).then(|| {
         let folders = Vec::from_iter(unread.iter().map(|(disk, it)| format!("{} on {}", it.path, host_of_disk(disk))));

@@ -342,6 +342,20 @@ fn a_job_that_has_shrunk_to_one_host_does_not_go_on_with_two_of_its_folders_unre
     assert_resumes(&sandbox, 3, &[2, 6, 6]);
 }
 
+/// That team may not have made up for the copies of the task that died first.
+#[test]
+fn a_folder_of_that_one_host_counts_as_unread_though_the_last_team_was_without_it() {
+    let sandbox = sandbox();
+    drop(start_streams(&sandbox, 0, &[5, 6, 6]));
+    let mut tasks = start_streams(&sandbox, 1, &[6, 6, 6]);
+    sandbox.run("submit -o out --stream early 0.fq");
+    tasks.remove(0);
+    sandbox.wait_for_members("-o out", 2);
+    drop(tasks);
+    assert_refused(&sandbox, 2, &[2, 3, 6], "", "no task is left to read");
+    assert_resumes(&sandbox, 3, &[2, 6, 6]);
+}
+
 #[test]
 fn a_job_whose_tasks_are_spread_otherwise_is_refused_unless_only_one_host_has_too_few() {
     let sandbox = sandbox();
