@@ -351,8 +351,10 @@ fn success_does_not_delete_another_jobs_batches_from_a_folder_that_has_joined_it
     let (sandbox, [first, second]) =
         (sandbox(), ["out", "other"].map(|out| format!("-o {out} --use-saved-pipes --stream early --stream late")));
     for (hosts, args, reads) in [(["a", "b", "c"], &first, "0.fq"), (["d", "e", "f"], &second, "2.fq")] {
-        let (_job, contact) = start_peers(&sandbox, hosts.map(|host| (host, &**args)));
+        let (mut job, contact) = start_peers(&sandbox, hosts.map(|host| (host, &**args)));
         sandbox.run(&format!("submit {contact} --stream early {reads}"));
+        // If `b` and `c` had time to become a team, the job would rightly ask for `--gone` without `b`.
+        job.iter_mut().for_each(|node| node.0.kill().unwrap());
     }
     let finish = |hosts: [&str; 3], args: &str| {
         let (job, contact) = start_peers(&sandbox, hosts.map(|host| (host, args)));
