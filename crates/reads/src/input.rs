@@ -31,6 +31,9 @@ const FINGERPRINT_BYTES: u64 = 64 << 10;
 const SAMPLE_BYTES: u64 = 8 << 20;
 /// The number of bytes that are read where only a record or two are needed.
 const SHORT_READ_BYTES: u64 = 4 << 10;
+/// A line of this length within so much of the text's start marks long reads.
+const LONG_LINE_BYTES: usize = 1 << 10;
+const TELLING_TEXT_BYTES: usize = 16 << 10;
 /// How far a compressed file is read ahead of its decompression.
 const READ_AHEAD_BYTES: usize = 4 << 20;
 
@@ -51,6 +54,7 @@ pub struct Input {
     kind: Option<Kind>,
     frame_size: OnceLock<Option<FrameSize>>,
     xz_index: OnceLock<Option<xz::Index>>,
+    has_long_lines: OnceLock<bool>,
 }
 
 /// Memory that one thread reuses from batch to batch.
@@ -114,7 +118,7 @@ impl Input {
             object.read_exact_at(&mut sample, size - FINGERPRINT_BYTES)?;
         }
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
-        let (direct, container_bases, is_wrapped, frame_size, xz_index) = Default::default();
+        let (direct, container_bases, is_wrapped, frame_size, xz_index, has_long_lines) = Default::default();
         let format = Format::Fastq;
         let input = Self {
             name,
@@ -130,6 +134,7 @@ impl Input {
             kind,
             frame_size,
             xz_index,
+            has_long_lines,
         };
         if let Some(alignments) = kind {
             let [long_window_bytes, container_bases] = alignments.inspect(&input.object, &sample)?;
@@ -210,6 +215,16 @@ impl Input {
     /// See [`FrameSize::of`]. The first call may read some megabytes.
     pub(crate) fn frame_size(&self) -> Option<FrameSize> {
         *self.frame_size.get_or_init(|| FrameSize::of(&self.object, self.framing()?))
+    }
+
+    /// Whether its text begins with long reads. Damage is left to the reading of the batches.
+    pub(crate) fn has_long_lines(&self) -> bool {
+        let start = || {
+            let (text, mut buffer) = (Decompressed::new(InOrder::new(self.object()))?, vec![0; TELLING_TEXT_BYTES]);
+            Window::new(text, 0, &mut buffer).take(TELLING_TEXT_BYTES)
+        };
+        let has_any = |text: Vec<u8>| text.split(|&it| it == b'\n').any(|line| line.len() > LONG_LINE_BYTES);
+        *self.has_long_lines.get_or_init(|| start().is_ok_and(has_any))
     }
 
     pub(crate) fn framing(&self) -> Option<Framing<'_>> {

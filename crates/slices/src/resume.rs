@@ -15,8 +15,10 @@ use thresh_reads::slices::{Carry, Position};
 
 use crate::task::Task;
 
-/// That is 4 MiB at most, and several supersteps even for a node with many threads.
+/// That is several supersteps even for a node with many threads.
 const MOST_KEPT: usize = 128;
+/// So fewer are kept of long reads.
+const MOST_KEPT_BYTES: usize = 4 << 20;
 
 /// A place at which the reading of a file can begin.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -37,10 +39,14 @@ pub struct AccessPoints {
 
 impl AccessPoints {
     pub(crate) fn add(&mut self, lane_id: u64, file: usize, point: AccessPoint) {
-        if self.points.len() == MOST_KEPT {
+        self.points.push_back((lane_id, file, point));
+        while self.points.len() > MOST_KEPT || self.bytes() > MOST_KEPT_BYTES {
             self.points.pop_front();
         }
-        self.points.push_back((lane_id, file, point));
+    }
+
+    fn bytes(&self) -> usize {
+        self.points.iter().filter_map(|(.., point)| point.carry.as_ref()).map(Carry::bytes).sum()
     }
 
     pub(crate) fn note_made(&mut self, lane_id: u64, ordinal: u64) {

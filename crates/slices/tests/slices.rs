@@ -406,11 +406,41 @@ fn damaged_lanes_never_become_complete_and_sound_ones_are_never_refused() {
     assert!(verdicts.len() == 3 && verdicts.values().all(|&count| count > 30), "{verdicts:?}");
 }
 
+/// Slices are shorter than the tail that they pass on, or about as long, or long enough for markers.
+#[test]
+fn compressed_long_reads_are_shared_and_lent_also_after_a_fault() {
+    for seed in 0..18 {
+        let random = &mut Rng::with_seed(seed);
+        let (batch_bytes, records) = [(3000, 20), (20_000, 40), (150_000, 150)][seed as usize % 3];
+        let mut record = |number| {
+            let length = if number % 9 == 8 { 65_000 } else { random.usize(2000..30_000) };
+            let [letters, scores] = [&b"ACGT"[..], b"@+~~~~~~"]
+                .map(|it| String::from_iter((0..length).map(|_| char::from(it[random.usize(..it.len())]))));
+            format!("@movie/{number}/ccs\n{letters}\n+\n{scores}\n").into_bytes()
+        };
+        let text = Vec::from_iter((0..records).flat_map(&mut record));
+        let file = if seed % 6 == 4 { frames(random, &text) } else { gzip(random, &text) };
+        let mut job = Job::new(random, vec![Lane::Single(file)]);
+        (job.nodes, job.threads, job.batch_bytes) = (3, 3, batch_bytes);
+        job.readers = vec![if seed % 2 == 0 { vec![0, 1, 2] } else { vec![1] }];
+        job.access_points.resize_with(job.nodes, Mutex::default);
+        let (whole, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
+        assert!(whole.is_success() && whole.saved() == expected, "seed {seed}: {:?}", whole.outcomes);
+        assert!(whole.slices > 3, "seed {seed}");
+
+        job.access_points.fill_with(Mutex::default);
+        let mut held = job.run(&Batches::new(), random.u64(..whole.slices)).saved();
+        let rest = job.run(&held, u64::MAX);
+        held.extend(rest.saved());
+        assert!(rest.is_success() && held == expected, "seed {seed}: {:?}", rest.outcomes);
+    }
+}
+
 #[test]
 fn records_that_are_longer_than_the_overlap_of_gzip_slices_go_to_one_reader() {
     let random = &mut Rng::with_seed(1);
     let record =
-        |_| [b">long\n".to_vec(), (0..50_000).map(|_| b"ACGT"[random.usize(..4)]).collect(), b"\n".to_vec()].concat();
+        |_| [b">long\n".to_vec(), (0..200_000).map(|_| b"ACGT"[random.usize(..4)]).collect(), b"\n".to_vec()].concat();
     let text: Vec<u8> = (0..4).flat_map(record).collect();
     let contents = vec![Lane::Single(gzip(random, &text)), Lane::Single(text)];
     let outcomes = Job::new(random, contents).run(&Batches::new(), u64::MAX).outcomes.unwrap();

@@ -29,7 +29,7 @@ use std::thread::Scope;
 
 use crc32fast::Hasher;
 
-use self::history::History;
+use self::history::{HISTORY_BYTES, History};
 use self::slice::{Limits, Piece, Slicer};
 use crate::compression::Decompressed;
 use crate::error::Cause;
@@ -247,7 +247,7 @@ impl Ring {
             slicer.decode_frames(input, range, None, &mut piece).ok()?;
         }
         let history = known.or_else(|| self.histories.recv().ok())?;
-        let [mut next, second_tail] = slicer.tails(&piece);
+        let [mut next, second_tail] = slicer.tails(&piece, HISTORY_BYTES);
         history.fill_in(&mut next, &second_tail);
         // Sending fails only after the last slice, whose history nobody waits for.
         self.next.send(History::new(&next)).ok();

@@ -249,16 +249,16 @@ impl Slicer {
         Ok(())
     }
 
-    /// Returns the last 32 KiB of the first pass, and as much of the same positions as depends on the history in the second.
-    pub fn tails(&self, piece: &Piece) -> [Vec<u8>; 2] {
-        let (start, end) = (piece.unread.end - HISTORY_BYTES, piece.unread.end);
+    /// Returns up to so many of the last bytes of the first pass, and as much of the same positions as depends on the history in the second.
+    pub fn tails(&self, piece: &Piece, most_bytes: usize) -> [Vec<u8>; 2] {
+        let (start, end) = (piece.unread.end.saturating_sub(most_bytes), piece.unread.end);
         let mut tails = [&piece.buffer[start..end], self.second_pass().get(start..).unwrap_or_default()].map(Vec::from);
         if let Some(markers) = &self.markers {
-            // Markers begin a whole history before the end of their member, so the second pass has none of the tail.
-            let marked = &piece.buffer[markers.within(start..end)];
+            // Markers begin where the second pass ends.
+            let (unmarked, marked) = (tails[1].len(), &piece.buffer[markers.within(start..end)]);
             tails[1].extend(marked);
             for (tail, meanings) in tails.iter_mut().zip(&markers.in_passes) {
-                meanings.replace(&mut tail[..marked.len()]);
+                meanings.replace(&mut tail[unmarked..][..marked.len()]);
             }
         }
         tails

@@ -3,12 +3,13 @@
 //! A slice is far larger than the processor's cache, and needs three passes: the bytes that were copied from the
 //! history are filled in, the CRC is computed, and the records are parsed. All three are therefore done on one block
 //! before going on to the next, so that the text is fetched from memory only once. The parser's window is the slice's own
-//! buffer, so nothing is copied.
+//! buffer, so nothing is copied. Only a slice of long reads is prepared at once, and moved to make room for the longer tail before it.
 
 use std::ops::Range;
 
 use crc32fast::Hasher;
 
+use super::Carry;
 use super::position::{Checksums, Crc};
 use crate::error::Cause;
 use crate::gzip::history::{HISTORY_BYTES, History};
@@ -23,6 +24,8 @@ pub(super) struct InflatedText<'a> {
     markers: Option<(&'a Markers, Meanings)>,
     /// The offset in the file's text at which the slice's own text starts.
     text_start: u64,
+    /// The bytes of earlier text that have been put in front of the piece in its buffer.
+    front: usize,
     /// How much of the piece, counted from the start of its history, has been filled in and added to the CRCs.
     prepared: usize,
     member: Hasher,
@@ -31,11 +34,20 @@ pub(super) struct InflatedText<'a> {
 
 impl<'a> InflatedText<'a> {
     /// The `piece` has lent its buffer, which each later call must be given.
-    pub fn new(slicer: &'a Slicer, piece: &'a mut Piece, buffer: &mut [u8], history: History, text_start: u64) -> Self {
+    pub fn new(slicer: &'a Slicer, piece: &'a mut Piece, buffer: &mut Vec<u8>, before: &Carry) -> Self {
+        let (history, text_start, earlier) = (before.history(), before.text_bytes(), before.earlier_text());
         let (second_pass, member, checksums) = (slicer.second_pass(), Hasher::new(), Checksums::default());
         let markers = slicer.markers().map(|markers| (markers, markers.meanings(&history)));
-        let mut text = Self { piece, second_pass, history, markers, text_start, prepared: 0, member, checksums };
+        let (front, end) = (earlier.len(), piece.end());
+        let mut text = Self { piece, second_pass, history, markers, text_start, front, prepared: 0, member, checksums };
         text.fill_in(buffer, HISTORY_BYTES);
+        if front > 0 {
+            text.prepare(buffer, end);
+            buffer.reserve_exact((front + end).saturating_sub(buffer.len()));
+            buffer.resize(buffer.len().max(front + end), 0);
+            buffer.copy_within(..end, front);
+            buffer[..front].copy_from_slice(earlier);
+        }
         text
     }
 
@@ -71,16 +83,16 @@ impl<'a> InflatedText<'a> {
     }
 }
 
-/// A window may begin anywhere in the history or the slice, any number of times.
+/// A window may begin anywhere in the tail before the slice or in the slice, any number of times.
 impl Text for &mut InflatedText<'_> {
     fn read(&mut self, _: u64, _: &mut [u8]) -> Result<usize, Cause> {
         unreachable!("a slice is read only through a window")
     }
 
     fn refill(&mut self, offset: u64, buffer: &mut Vec<u8>, unread: Range<usize>) -> Result<Range<usize>, Cause> {
-        let start = (HISTORY_BYTES as u64 + offset - self.text_start) as usize;
-        let end = self.piece.end().min(start + WINDOW_BYTES);
-        self.prepare(buffer, end);
+        let start = ((self.front + HISTORY_BYTES) as u64 + offset - self.text_start) as usize;
+        let end = (self.front + self.piece.end()).min(start + WINDOW_BYTES);
+        self.prepare(buffer, end.saturating_sub(self.front));
         Ok(start - unread.len()..end)
     }
 }

@@ -5,16 +5,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Carry, LIMITS, SliceFailure, SliceReader, sort_failure};
+use super::{Carry, LIMITS, SliceFailure, SliceReader, Traits, sort_failure};
 use crate::gzip::slice::Slicer;
 use crate::input::Input;
-use crate::parse::Format;
 
 /// What a node needs to inflate a slice, besides the slice's body.
 #[derive(Serialize, Deserialize)]
 pub struct Loan {
-    file_bytes: u64,
-    is_fastq: bool,
+    traits: Traits,
     ends: Result<(Vec<u8>, bool), SliceFailure>,
 }
 
@@ -24,15 +22,14 @@ impl SliceReader {
         let slicer = self.slicer.get_or_insert_with(|| Slicer::new(LIMITS));
         let loaded = sort_failure(slicer.load(input.object(), range))?.map(|()| slicer.loaded());
         let (body, ends) = loaded.map_or_else(|failure| (&[][..], Err(failure)), |(body, ends)| (body, Ok(ends)));
-        Ok((Loan { file_bytes: input.size(), is_fastq: input.format() == Format::Fastq, ends }, body))
+        Ok((Loan { traits: Traits::of(input), ends }, body))
     }
 
     /// Does what [`Self::inflate`] does, with a slice that has been lent.
     pub fn inflate_lent(&mut self, loan: Loan, body: Vec<u8>, before: Option<&Carry>) -> Result<Carry, SliceFailure> {
         let slicer = self.slicer.get_or_insert_with(|| Slicer::new(LIMITS));
         slicer.take_loaded(body, loan.ends?);
-        self.inflated_from = Some((loan.file_bytes, if loan.is_fastq { Format::Fastq } else { Format::Fasta }));
-        let inflated = slicer.inflate(before.map(Carry::history).as_ref(), loan.is_fastq, &mut self.piece);
-        sort_failure(inflated).expect("inflating reads nothing").map(|()| self.carry(before))
+        let inflated = slicer.inflate(before.map(Carry::history).as_ref(), loan.traits.is_fastq, &mut self.piece);
+        sort_failure(inflated).expect("inflating reads nothing").map(|()| self.finish_inflating(loan.traits, before))
     }
 }

@@ -4,12 +4,12 @@
 //! results between nodes. A slice is read in two steps:
 //!
 //! 1. [`SliceReader::inflate`], for compressed files only, gives the slice's [`Carry`]. Combining the carries of all earlier slices
-//!    gives the slice's place in the text, and the 32 KiB of text before it.
+//!    gives the slice's place in the text, and the tail of the text before it.
 //! 2. [`SliceReader::parse`] packs the slice's records into [`Chunk`]s, and gives a [`SliceSummary`]. Adding the
 //!    summaries to a [`Position`] in order checks that the slices fit together, and numbers their records.
 //!
 //! A record belongs to the slice in whose text it starts. In a compressed file, a slice has the text before it but not the
-//! text after it, so the boundaries are moved back by an overlap that is longer than any short read's record.
+//! text after it, so the boundaries are moved back by an overlap: up to 16 KiB, or almost 128 KiB if the file begins with long reads.
 
 mod carry;
 mod inflated;
@@ -19,7 +19,10 @@ mod position;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 pub use self::carry::Carry;
+use self::carry::LONG_TAIL_BYTES;
 use self::inflated::InflatedText;
 pub use self::loan::Loan;
 use self::position::Names;
@@ -71,8 +74,21 @@ pub struct SliceReader {
     scratch: Scratch,
     slicer: Option<Slicer>,
     piece: Piece,
-    /// The size and the format of the file whose slice has last been inflated.
-    inflated_from: Option<(u64, Format)>,
+    inflated_from: Option<Traits>,
+}
+
+/// What has to be known of a compressed file to inflate and parse one of its slices.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Traits {
+    size: u64,
+    is_fastq: bool,
+    has_long_lines: bool,
+}
+
+impl Traits {
+    fn of(input: &Input) -> Self {
+        Self { size: input.size(), is_fastq: input.format() == Format::Fastq, has_long_lines: input.has_long_lines() }
+    }
 }
 
 impl Input {
@@ -100,20 +116,22 @@ impl SliceReader {
     /// If the carry of all text `before` it is given, gzip takes less time, and the result includes that carry.
     pub fn inflate(&mut self, input: &Input, range: Range<u64>, before: Option<&Carry>) -> SliceResult<Carry> {
         let slicer = self.slicer.get_or_insert_with(|| Slicer::new(LIMITS));
-        let (history, is_fastq) = (before.map(Carry::history), input.format() == Format::Fastq);
+        let (history, traits) = (before.map(Carry::history), Traits::of(input));
         let decoded = match input.is_gzip() {
             true => slicer
                 .load(input.object(), range)
-                .and_then(|()| slicer.inflate(history.as_ref(), is_fastq, &mut self.piece)),
+                .and_then(|()| slicer.inflate(history.as_ref(), traits.is_fastq, &mut self.piece)),
             false => slicer.decode_frames(input, range, history.as_ref(), &mut self.piece),
         };
-        self.inflated_from = Some((input.size(), input.format()));
-        Ok(sort_failure(decoded)?.map(|()| self.carry(before)))
+        Ok(sort_failure(decoded)?.map(|()| self.finish_inflating(traits, before)))
     }
 
-    fn carry(&self, before: Option<&Carry>) -> Carry {
+    fn finish_inflating(&mut self, traits: Traits, before: Option<&Carry>) -> Carry {
+        self.inflated_from = Some(traits);
         let (slicer, text_bytes) = (self.slicer.as_ref().expect("it has inflated"), self.piece.end() - HISTORY_BYTES);
-        Carry::new(before.map_or(0, Carry::text_bytes) + text_bytes as u64, slicer.tails(&self.piece))
+        let tail_bytes = if traits.has_long_lines { LONG_TAIL_BYTES } else { HISTORY_BYTES };
+        let own = Carry::new(text_bytes as u64, slicer.tails(&self.piece, tail_bytes));
+        before.map(|before| before.then(&own)).unwrap_or(own)
     }
 
     /// Packs the records of the slice for a range of a file's bytes. For a compressed file, the slice must just have been
@@ -149,9 +167,18 @@ impl SliceReader {
     fn pack_inflated(&mut self, end: u64, before: &Carry, packing: Packing) -> Result<Option<Packer>, Cause> {
         let (text_start, text_bytes) = (before.text_bytes(), self.piece.end() - HISTORY_BYTES);
         let text_end = text_start + text_bytes as u64;
-        // Small batches get a small overlap, so that tests can have many slices in a small file.
-        let overlap = packing.batch_span.clamp(1 << 10, HISTORY_BYTES as u64 / 2);
-        let (size, format) = self.inflated_from.expect("the slice has been inflated");
+        let Traits { size, is_fastq, has_long_lines } = self.inflated_from.expect("the slice has been inflated");
+        let format = if is_fastq { Format::Fastq } else { Format::Fasta };
+        let overlap = match has_long_lines {
+            // The search for a record begins one byte earlier.
+            true => LONG_TAIL_BYTES as u64 - 1,
+            // Small batches get a small overlap, so that tests can have many slices in a small file.
+            false => packing.batch_span.clamp(1 << 10, HISTORY_BYTES as u64 / 2),
+        };
+        // Hosts disagree about the lines if one has failed to read the file's start.
+        if overlap.min(text_start) >= (before.earlier_text().len() + HISTORY_BYTES) as u64 {
+            return Ok(None);
+        }
         let is_last = end == size;
         let range =
             text_start.saturating_sub(overlap)..if is_last { text_end } else { text_end.saturating_sub(overlap) };
@@ -161,7 +188,7 @@ impl SliceReader {
         let slicer = self.slicer.as_ref().expect("the slice has been inflated");
         slice.summary.had_markers = slicer.markers().is_some();
         self.piece.lend_buffer(|piece, buffer| {
-            let mut text = InflatedText::new(slicer, piece, buffer, before.history(), text_start);
+            let mut text = InflatedText::new(slicer, piece, buffer, before);
             let parser = if range.is_empty() {
                 None
             } else if range.start == 0 {
