@@ -90,6 +90,21 @@ Pairing is not free. Ingest of the 16 plain files takes 0.55 s as pairs and 0.35
   the batches that were on their way are missing. It does not cover a restart of the whole job, which reads an
   unfinished lane from its start and skips the saved batches.
 
+## Long reads
+
+A record of HiFi has 30 KB, so the overlap of 16 KiB never held one, and every `hifi.fq.gz` went to one reader. The runs on 64 hosts hid that, since each host had files of its own. A tester of the manual found it.
+
+| Option | Verdict |
+|---|---|
+| Inflate on beyond the slice's end, until its last record ends | It has no limit of length, but gzip, each kind of frame and the loans would each need a way to do it. Not built |
+| A longer tail for every file | Short reads would send and keep four times the bytes for nothing |
+| A tail of 128 KiB if the file's first 16 KiB have a line of over 1 KiB | Chosen. It holds a read of 65 kb |
+
+Tails still compose: one that is shorter has all of its slices' text, and takes the rest from the tail before it. The slice is moved in its buffer to make room. A node keeps 4 MiB of access points as before, which are now 32.
+A longer read at a boundary, or a short first read, still gives the rest of the file to one reader.
+
+With 20 Mb of `cereal` at 25x in one file from `gzip -4`, on eight nodes, the reader had saved 130 MB and each other 19. Now each saves 31 to 34 MB, for the same contigs and 1.3 CPU seconds more.
+
 ## What went wrong
 
 - At first, ingest of plain pairs took 0.70 s (`d43e2e7`). The planner gave the two files of a lane to different nodes, so
