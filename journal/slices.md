@@ -101,7 +101,7 @@ A record of HiFi has 30 KB, so the overlap of 16 KiB never held one, and every `
 | A tail of 128 KiB if the file's first 16 KiB have a line of over 1 KiB | Chosen. It holds a read of 65 kb |
 
 Tails still compose: one that is shorter has all of its slices' text, and takes the rest from the tail before it. The slice is moved in its buffer to make room. A node keeps 4 MiB of access points as before, which are now 32.
-A longer read at a boundary, or a short first read, still gives the rest of the file to one reader.
+A longer read at a boundary still gives the rest of the file to one reader, and so do long reads that follow short ones.
 
 With 20 Mb of `cereal` at 25x in one file from `gzip -4`, on eight nodes, the reader had saved 130 MB and each other 19. Now each saves 31 to 34 MB, for the same contigs and 1.3 CPU seconds more.
 
