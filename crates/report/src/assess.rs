@@ -1,5 +1,6 @@
 //! Judges a finished assembly: warns of what is poor about it and about its reads, with what to try.
 
+use thresh_rules::Haplotypes;
 use thresh_rules::warning::{Code, Warning};
 
 use crate::sample_warnings::{has_thin_contaminant, is_near_size, sample_warnings};
@@ -43,7 +44,7 @@ impl Run {
     /// Fills in the estimates and the completeness, and adds the warnings that they and the contigs call for.
     pub fn assess(&mut self, measurements: &Measurements) {
         if let Some(hifi) = self.hifi {
-            return self.warn(hifi.warnings());
+            return self.warn(hifi.warnings().chain(self.wrong_size_of_hifi()));
         }
         let Measurements { genome, sampled_kmers, rare_kmers, .. } = measurements;
         let measured = genome.map(|genome| (genome, Estimate::of(&genome, self.trimmed_bases())));
@@ -250,6 +251,23 @@ impl Run {
         };
         let code = if share < 1.0 { Code::SmallAssembly } else { Code::LargeAssembly };
         Some(code.saying(format!("the contigs add up to {} of {genome} {advice}", percent(share))))
+    }
+
+    /// HiFi reads alone do not measure the genome, so only a given size can judge their contigs.
+    fn wrong_size_of_hifi(&self) -> Option<Warning> {
+        let (size, bases) = (self.options.genome_size? as f64, self.contig_bases as f64);
+        let [least, most] = TIMES_GIVEN_SIZE.map(|times| times * size);
+        let (code, advice) = if bases < least * GOOD_SIZES.start() {
+            (Code::SmallAssembly, "look for subgenomes in alternates.fa, which --haplotypes keep puts into the contigs")
+        } else if bases > most * GOOD_SIZES.end() && self.options.haplotypes != Haplotypes::Keep {
+            (Code::LargeAssembly, "look in contigs.tsv for contaminants, and for haplotypes at half of the depth")
+        } else {
+            return None;
+        };
+        let (share, size) = (percent(bases / size), text::bases(size));
+        Some(code.saying(format!(
+            "the contigs add up to {share} of --genome-size {size}; check that size, and if it is right, {advice}"
+        )))
     }
 
     fn too_small_size(&self, given: f64) -> Option<String> {

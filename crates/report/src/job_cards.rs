@@ -9,12 +9,12 @@ pub fn time(job: &Job) -> String {
     [timeline(job), phases(job), job.timing.as_ref().map(timing::cards).unwrap_or_default(), faults(job)].concat()
 }
 
-/// The cards on the load of each node.
+/// The cards on the load of each node. There is none for work that the job has not done, such as counting k-mers.
 pub fn loads(job: &Job) -> String {
     let plot = |title, measure: fn(&NodeLoad) -> f64, label: fn(f64) -> String| {
         let values: Vec<_> = job.per_node.iter().map(measure).collect();
         let busiest = job.per_node.iter().max_by(|a, b| measure(a).total_cmp(&measure(b)));
-        let Some(busiest) = busiest.filter(|load| measure(load) > 0.0) else { return card(title, "None.", "") };
+        let Some(busiest) = busiest.filter(|load| measure(load) > 0.0) else { return String::new() };
         let (most, node, host) = (measure(busiest), busiest.node, &busiest.host);
         let note =
             format!("Most: {}, {:.2}× the mean, on node {node} ({host}).", label(most), most / plots::mean(&values));

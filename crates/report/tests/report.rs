@@ -6,8 +6,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 use thresh_dna::Spectrum;
 use thresh_reference::{Reads, assemble};
-use thresh_report::{Fault, Job, Measurements, NodeLoad, PhaseTime, Round, Run};
-use thresh_rules::Options;
+use thresh_report::{Fault, HifiUse, Job, Measurements, NodeLoad, PhaseTime, Round, Run};
+use thresh_rules::warning::Code;
+use thresh_rules::{Haplotypes, Options};
 use thresh_simulate::{Profile, Recipe, Simulation};
 
 fn options() -> Options {
@@ -92,7 +93,7 @@ fn full_run(nodes: usize, name: &str) -> Run {
             ..empty_run().job
         },
         warnings: vec![name.into()],
-        warning_codes: vec![thresh_rules::warning::Code::LowCoverage],
+        warning_codes: vec![Code::LowCoverage],
         contigs: 5_000_000_017,
         n50: 5_100,
         longest_contig: 10_100,
@@ -124,6 +125,24 @@ fn an_empty_assembly_has_a_report() {
         let (page, ..) = report(&run, &Spectrum::default());
         assert!(page.contains("There are no contigs"));
     }
+}
+
+#[test]
+fn contigs_of_hifi_reads_are_held_against_a_given_size() {
+    let plain = HifiUse::new([0; 3], &Spectrum::default(), &Default::default(), false);
+    let hifi = Some(HifiUse { coverage: 25.0, shared_seed_share: 0.8, ..plain });
+    let codes = |genome_size, haplotypes| {
+        let options = Options { genome_size, haplotypes, ..options() };
+        let mut run = Run { hifi, options, contig_bases: 6_000_000, ..empty_run() };
+        run.assess(&Measurements::default());
+        run.warning_codes
+    };
+    for size in [None, Some(4_500_000), Some(6_000_000), Some(8_000_000)] {
+        assert_eq!(codes(size, Haplotypes::Auto), []);
+    }
+    assert_eq!(codes(Some(12_000_000), Haplotypes::Auto), [Code::SmallAssembly]);
+    assert_eq!(codes(Some(3_000_000), Haplotypes::Auto), [Code::LargeAssembly]);
+    assert_eq!(codes(Some(3_000_000), Haplotypes::Keep), []);
 }
 
 #[test]

@@ -40,6 +40,14 @@ impl Chromosomes {
         let heads = ["Scaffold", "Length", "Contigs", "Weak joins", "Unlike relative"];
         let note =
             "Those that have at least a twentieth of the greatest length. doubts.tsv says where each doubt lies.";
-        card("The long scaffolds", note, &table("sequence", heads, rows))
+        let table = match self.relative.as_ref().is_some_and(|it| it.used) {
+            true => table("sequence", heads, rows),
+            false => table("sequence", without_relative(heads), rows.map(without_relative)),
+        };
+        card("The long scaffolds", note, &table)
     }
+}
+
+fn without_relative<T>([name, length, contigs, weak_joins, _]: [T; 5]) -> [T; 4] {
+    [name, length, contigs, weak_joins]
 }

@@ -91,7 +91,9 @@ fn hifi_reads_and_hic_become_chromosomes_in_one_command() {
     sandbox.run(&format!("reference -t 4 -o expected reads/long.fq {HIC} --contacts"));
     sandbox.run(&format!("assemble -t 4 --nodes 3 -o out reads/long.fq {HIC} --contacts"));
     assert!(sandbox.read("out/contacts.pairs") == sandbox.read("expected/contacts.pairs"));
-    assert!(sandbox.read("out/report.html").contains("Contact map"));
+    let report = sandbox.read("out/report.html");
+    assert!(report.contains("Contact map") && report.contains("Weak joins") && report.contains("Peak memory"));
+    assert!(!report.contains("Unlike relative") && !report.contains("Table inserts"));
     sandbox.run(&format!("check -o out reads/long.fq {HIC} --contacts"));
     assert!(sandbox.fail(&format!("check -o out reads/long.fq {HIC}")).contains("contacts"));
     sandbox.assert_same("out", "expected", HIC);
@@ -210,7 +212,8 @@ fn a_result_is_kept_until_it_is_forced_and_knows_its_files() {
     let job = format!("--assembly contigs.fa {RELATIVE} -o out");
     sandbox.run(&format!("scaffold -t 2 {job}"));
     sandbox.run(&format!("check {job}"));
-    assert!(sandbox.read("out/report.html").contains("may not be this sample"));
+    let report = sandbox.read("out/report.html");
+    assert!(report.contains("may not be this sample") && report.contains("Unlike relative"));
     assert!(sandbox.fail(&format!("scaffold -t 2 {job}")).contains("--force"));
     let replacing = format!("scaffold -t 2 --force --assembly out/scaffolds.fa {RELATIVE} -o out");
     assert!(sandbox.fail(&replacing).contains("would be replaced"));
