@@ -33,7 +33,7 @@ test:
     - thresh score reads/genome.fa out/contigs.fa
 
 about:
-  summary: A fault-tolerant distributed assembler of short reads, for large polyploid genomes
+  summary: A fault-tolerant distributed assembler of HiFi or short reads, for large polyploid genomes
   license: MIT
   license_family: MIT
   license_file:

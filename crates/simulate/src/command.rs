@@ -331,7 +331,9 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     folder.install().with_context(cannot_write)?;
     // The files are whole, whether or not the log has room to say so.
     let place = dir.display().to_string().replace(char::is_control, "?");
-    let _ = writeln!(stderr(), "wrote {} reads ({} bases) to {place}", truth.reads, truth.bases);
+    let long = args.long_reads.map(|_| format!(", {}x of long reads", args.long_coverage)).unwrap_or_default();
+    let hic = args.hic.map(|coverage| format!(", {coverage}x of Hi-C")).unwrap_or_default();
+    let _ = writeln!(stderr(), "wrote {} short reads ({} bases){long}{hic} to {place}", truth.reads, truth.bases);
     Ok(())
 }
 

@@ -56,6 +56,8 @@ const WAYS_TO_ASSEMBLE: &str = "\
 Examples:
   On this machine:
     thresh assemble -o out -1 reads_1.fq.gz -2 reads_2.fq.gz
+  Chromosomes from HiFi reads and Hi-C:
+    thresh assemble -o out hifi.bam --hic hic_R1.fq.gz,hic_R2.fq.gz
   Exact unitigs, from a pipe:
     fasterq-dump --stdout --split-spot SRR1 | thresh assemble -k 31 --min-count 2 --unitigs -o out -
   Under Slurm, with one node in each task:
@@ -63,7 +65,7 @@ Examples:
   On each of three hosts that share nothing, with its own rank and its own reads:
     thresh assemble --peers a:7000,b:7000,c:7000 --rank 0 --job-name s1 --secret-file secret -o out lane0.fq.gz
 
-If a job is interrupted, run the same command again: it resumes. The exit code is 75 if that is worth trying, and 1 or
+If a job is interrupted, run the same command again: it resumes. The exit code is 75 if that is worth trying, and 1 or \
 2 if the input or the options have to be changed first.";
 
 const WAYS_TO_EVALUATE: &str = "\
@@ -106,7 +108,7 @@ Examples:
 
 It runs under srun and with --peers as `assemble` does. Every host must see every table, at the same path.";
 
-/// Assembles large and polyploid genomes from short reads, on one machine or on a cluster.
+/// Assembles large and polyploid genomes from HiFi or short reads, on one machine or on a cluster.
 #[derive(Parser)]
 #[command(version = thresh_version::VERSION, after_help = FIRST_STEPS, max_term_width = 120)]
 struct Cli {

@@ -86,7 +86,7 @@ pub struct Assembly {
     #[arg(long, value_name = "R1,R2", value_parser = parse_two_files)]
     pub mate_pairs: Vec<[PathBuf; 2]>,
 
-    /// HiFi or Nanopore reads of the same sample, separated by commas. They join the contigs, for which 3x to 7x is enough
+    /// HiFi or Nanopore reads of the same sample, separated by commas. From 3x they join the contigs, and from 12x HiFi reads are assembled alone
     #[arg(long, value_name = "FILES", value_delimiter = ',')]
     long_reads: Vec<PathBuf>,
 

@@ -7,7 +7,7 @@ keywords:
   - polyploid
 tools:
   - thresh:
-      description: A fault-tolerant distributed assembler of short reads, for large polyploid genomes
+      description: A fault-tolerant distributed assembler of HiFi or short reads, for large polyploid genomes
       licence: ["MIT"]
       identifier: ""
 input:
