@@ -23,7 +23,7 @@ Nextflow, BUSCO, the container and the Bioconda recipe were not run.
 
 | Find | What became of it |
 |---|---|
-| HiFi reads in gzip had one reader, though the manual said that all hosts share each file. A slice looks back 16 KiB for its first record, and a HiFi record has 30 kB. The reads cut to 5 kb were shared | The runs on many hosts had a file on each host, which hid it |
+| HiFi reads in gzip had one reader, though the manual said that all hosts share each file. A slice looks back 16 KiB for its first record, and a HiFi record has 30 kB. The reads cut to 5 kb were shared | [Mended](slices.md#long-reads) for reads of up to 65 kb |
 | HiFi contigs of a 2,600th of the `--genome-size` had "No warnings" | They get `small-assembly` or `large-assembly`: `contigs_of_hifi_reads_are_held_against_a_given_size` |
 | The report of a HiFi job had two empty cards on counting, and a column on a relative that was not given | They are left out |
 | `--help` and four descriptions of the package spoke of short reads only. `simulate` said "wrote 0 reads" after 156 Mb of HiFi | Mended |
