@@ -14,7 +14,8 @@ import time
 from pathlib import Path
 
 from genomes import CODECS, Sample, arguments_for, describe_genome, parts_of
-from schedule import Schedule, plan_job
+from judge import CHANGED
+from schedule import PAUSE_LIMIT, Schedule, plan_job
 from server import MISDEEDS, SECRET, URL, Server
 from world import World
 
@@ -81,7 +82,8 @@ class GenomeWorld(World):
         super().mend()
 
     def harm_disk(self, host: int, how: str) -> None:
-        """Checkpoints are never synced, so a power cut may leave them short, or with holes."""
+        """Checkpoints are never synced, so a power cut may leave them short, or with holes. No disk is rolled back beside a result."""
+        how = "empty" if how == "old" and self.look_at_outs() else how
         for file in self.folder.glob(f"disk{host}/state/job-*/node-*/checkpoint-*"):
             with contextlib.suppress(OSError), open(file, "r+b") as opened:
                 at = self.rng.randrange(1 + file.stat().st_size)
@@ -141,7 +143,8 @@ class GenomeSchedule(Schedule):
         return [self.kind, *options, *["--contacts"] * ("c" in self.files), *arguments_for(self.kind, paths)], feed
 
     def bide(self, is_brief: bool) -> None:
-        self.await_phase(self.draw_aim())
+        """Most objects are replaced while they are being read."""
+        self.await_phase(["ingest"] if self.new_files and self.rng.random() < 0.6 else self.draw_aim())
 
     def draw_aim(self) -> list[str]:
         """A phase of this job, and all that follow it."""
@@ -224,18 +227,20 @@ class GenomeSchedule(Schedule):
         self.world.note("replaced", lane=lane)
         self.new_files = []
 
-    def mend(self) -> None:
-        """If the job refuses an object that has been replaced, the user starts it afresh."""
-        if (
-            self.plan["replaces"]
-            and not self.is_forced
-            and not self.is_done()
-            and any(it.code == 1 for it in self.nodes.values())
-        ):
-            self.is_forced = True
-            for node in self.nodes.values():
-                node.send(signal.SIGKILL)
-        super().mend()
+    def is_refused(self) -> bool:
+        words = [it.log[-1] for it in self.nodes.values() if it.code == 1]
+        return any(map(CHANGED.search, [*words, ((self.ask_status() or {}).get("pause") or {}).get("reason", "")]))
+
+    def finish(self) -> bool:
+        """If the job says that an object has been replaced, the user starts it afresh."""
+        if self.plan["replaces"] and not self.is_forced:
+            self.until(lambda: self.is_done() or self.none_alive() or self.is_refused(), 2 * PAUSE_LIMIT, 0.5)
+            if not self.is_done() and self.is_refused():
+                self.is_forced = True
+                for node in self.nodes.values():
+                    node.send(signal.SIGKILL)
+                self.mend()
+        return super().finish()
 
     def end(self) -> None:
         if lane := self.plan["replaces"]:

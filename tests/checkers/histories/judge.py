@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable
 
 OTHER_READS = re.compile("other reads|cannot be added to|has no batch|more has been saved|cannot read the list")
-CHANGED = re.compile("has changed|have changed")
+CHANGED = re.compile("has changed|changed while")
 
 
 def judge(events):
