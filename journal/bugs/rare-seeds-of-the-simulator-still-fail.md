@@ -42,7 +42,9 @@ Two scenarios with a sick host had 100 fresh seeds each, from 81000000. Only 810
 
 That of `a_sick_host_is_named_and_left_out_until_it_recovers` failed once the fix of seed 76 had made heartbeats larger. A host with a thin link was left out at 5 s, taken back at 11.5, and left out again at 22.
 A client sent it a batch in both teams. At 23 s it took a view for fresh that another of its batches had fetched 2 s before, sent the batch there again, and then ran out of its 20 s, though a sound team had been at work for 3.
-Before a client gives a batch up, it now asks the job, and has one more try if the team is a later one. Renewing its time-out on hearing of a later team did not help, since it had not heard of one. Taking that host back so soon is not mended.
+Renewing its time-out on hearing of a later team did not help, since it had not heard of one. The first fix, `033bf1be`, gave such a batch one more try. That treated one place where an old view did harm.
+Now a view that has proved stale is replaced only by [one that has just been asked for](../../crates/cluster/src/client/latest.rs), and a slow answer no longer replaces a later epoch. Lookups had both flaws too. The extra try is gone.
+Taking that host back so soon is not mended.
 
 ### Seed 76
 

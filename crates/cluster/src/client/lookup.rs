@@ -16,7 +16,7 @@ use futures_util::future::join_all;
 use thresh_dna::Kmer;
 use tokio::time::Instant;
 
-use super::requests::{Client, OTHER_JOB, QUICK_CALL_LIMIT, no_older_than};
+use super::requests::{Client, OTHER_JOB, QUICK_CALL_LIMIT};
 use super::retries::ClientError;
 use super::routes::SMALL_LOOKUP_BYTES;
 use crate::protocol::directory::{Directory, write_key};
@@ -101,20 +101,20 @@ impl Client {
     /// Returns the directory. The last one is used again, unless the caller has found it to be `stale`. A client never
     /// changes over to a table of other counts.
     async fn directory(&self, stale: Option<&Arc<Directory>>) -> Result<Arc<Directory>, ClientError> {
-        let known = self.directory.lock().clone();
-        if let Some(fresh) = self.unless_stale(&known, stale) {
-            return Ok(fresh);
-        }
-        let is_recent = no_older_than(known.as_ref().map_or(0, |known| known.epoch));
+        let question = match self.unless_stale(&self.directory, stale) {
+            Ok(fresh) => return Ok(fresh),
+            Err(question) => question,
+        };
         let accept = |answer: &Response| match answer {
-            Response::Directory(directory) if is_recent(directory.epoch) => Some(Arc::new(directory.clone())),
+            Response::Directory(directory) if question.accepts(directory.epoch) => Some(Arc::new(directory.clone())),
             _ => None,
         };
         let latest = self.ask(&Request::Directory, accept).await?;
-        if known.is_some_and(|known| (known.reads, known.plan.k()) != (latest.reads, latest.plan.k())) {
+        if self.directory.known().is_some_and(|known| (known.reads, known.plan.k()) != (latest.reads, latest.plan.k()))
+        {
             return Err(ClientError::Refused(OTHER_JOB.to_owned()));
         }
-        Ok(self.directory.lock().insert(latest).clone())
+        Ok(self.directory.keep(question, latest.epoch, latest))
     }
 }
 

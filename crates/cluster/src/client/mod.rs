@@ -2,6 +2,7 @@
 //!
 //! Every request may safely be repeated, so the client never needs to know whether an unanswered one had its effect.
 
+mod latest;
 mod lookup;
 mod requests;
 mod restoring;

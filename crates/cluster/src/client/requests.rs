@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
+use super::latest::{Latest, Question};
 use super::retries::{ClientError, Retries};
 use super::routes::Routes;
 use crate::greeting::{Greeting, Stranger};
@@ -44,8 +44,8 @@ pub struct Client {
     /// The node to ask next, which is the leader if that is known.
     contact: AtomicUsize,
     /// The latest answers to the two questions that say where other requests must go.
-    job_update: Mutex<Option<Arc<JobUpdate>>>,
-    pub(super) directory: Mutex<Option<Arc<Directory>>>,
+    job_update: Latest<JobUpdate>,
+    pub(super) directory: Latest<Directory>,
     is_interrupted: AtomicBool,
     /// The id of the first job that it has asked for the directory.
     first_job: OnceLock<u64>,
@@ -70,7 +70,7 @@ impl Client {
         peers: &[String],
         timeout: Duration,
     ) -> Self {
-        let (contact, job_update, directory, is_interrupted, first_job) = Default::default();
+        let (contact, is_interrupted, first_job) = Default::default();
         Self {
             is_interrupted,
             first_job,
@@ -79,8 +79,8 @@ impl Client {
             nodes: peers.len(),
             timeout,
             contact,
-            job_update,
-            directory,
+            job_update: Latest::new(),
+            directory: Latest::new(),
         }
     }
 
@@ -272,14 +272,13 @@ impl Client {
     /// Returns the job's team and sources, once it has a team, or an error if the job has failed. The last answer is
     /// used again, unless the caller has found it to be `stale`.
     pub(super) async fn job_update(&self, stale: Option<&Arc<JobUpdate>>) -> Result<Arc<JobUpdate>, ClientError> {
-        let known = self.job_update.lock().clone();
-        if let Some(fresh) = self.unless_stale(&known, stale) {
-            return Ok(fresh);
-        }
-        let is_recent = no_older_than(known.map_or(0, |known| known.view.epoch));
+        let question = match self.unless_stale(&self.job_update, stale) {
+            Ok(fresh) => return Ok(fresh),
+            Err(question) => question,
+        };
         // A job that is run again after it has ended keeps its epoch, and has no members at first.
         let has_team =
-            |it: &JobUpdate| it.view.epoch > 0 && is_recent(it.view.epoch) && it.view.absent.len() < self.nodes;
+            |it: &JobUpdate| it.view.epoch > 0 && question.accepts(it.view.epoch) && it.view.absent.len() < self.nodes;
         let accept = |answer: &Response| match answer {
             Response::JobUpdate(it) if has_team(it) || it.outcome.is_some() => Some(Arc::new(JobUpdate::clone(it))),
             _ => None,
@@ -298,17 +297,16 @@ impl Client {
                 self.nodes
             )));
         }
-        Ok(self.job_update.lock().insert(latest).clone())
+        Ok(self.job_update.keep(question, latest.view.epoch, latest))
     }
 
-    /// Returns the `known` answer, unless it is the one that has proved `stale`. In that case the next question goes to
-    /// another node, because the last one may have been cut off from the others and know no more than this client does.
-    pub(super) fn unless_stale<T>(&self, known: &Option<Arc<T>>, stale: Option<&Arc<T>>) -> Option<Arc<T>> {
-        let fresh = known.clone().filter(|known| stale.is_none_or(|stale| !Arc::ptr_eq(known, stale)));
-        if fresh.is_none() && stale.is_some() {
+    /// Does what [`Latest::get`] does. If the latest answer is the `stale` one, the question goes to another node, because the
+    /// last one may have been cut off from the others and know no more than this client does.
+    pub(super) fn unless_stale<T>(&self, latest: &Latest<T>, stale: Option<&Arc<T>>) -> Result<Arc<T>, Question> {
+        if latest.known().zip(stale).is_some_and(|(known, stale)| Arc::ptr_eq(&known, stale)) {
             self.contact.store((self.contact.load(Relaxed) + 1) % self.nodes, Relaxed);
         }
-        fresh
+        latest.get(stale)
     }
 
     /// Whether a request has been refused because the job has failed in a way that the same command may get past.
@@ -319,13 +317,4 @@ impl Client {
     pub(super) fn retries(&self) -> Retries {
         Retries::new(self.timeout)
     }
-}
-
-/// Returns a test of whether to accept an answer from some epoch, given that the client has already seen the epoch `known`.
-///
-/// An earlier epoch usually comes from a node that is cut off, so it is passed over at first. It is accepted after a
-/// while, because old disks can set the whole job back, and acting on a stale answer only costs time.
-pub(super) fn no_older_than(known: u64) -> impl Fn(u64) -> bool {
-    let began = Instant::now();
-    move |epoch| epoch >= known || began.elapsed() > LEAST_LINK_TIMEOUT
 }

@@ -143,7 +143,6 @@ impl Submission<'_> {
         let (summary, digest, is_last) = (batch.summary(), batch.digest(), batch.is_last());
         let (client, id) = (self.client, BatchId { source: self.source.id, ordinal });
         let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
-        let mut is_last_try = false;
         loop {
             let mut members = job_update.view.members(client.nodes);
             let count = members.len();
@@ -174,23 +173,10 @@ impl Submission<'_> {
                     let (is_in_doubt, kept) = (matches!(answer, Response::SavedInDoubt), Some(batch.clone()));
                     return Ok(SavedBatch { ordinal, reads, bases, is_in_doubt, digest, is_last, epoch, kept });
                 }
-                answer => match retries.after(answer).await {
-                    // The time may have gone on a team that has just been replaced.
-                    Err(ClientError::Unanswered(..)) if !is_last_try && self.has_later_team(&job_update).await => {
-                        is_last_try = true;
-                    }
-                    waited => waited?,
-                },
+                answer => retries.after(answer).await?,
             }
             job_update = client.job_update(Some(&job_update)).await?;
         }
-    }
-
-    /// Asks the job, since what this client has heard while it waited may be seconds old.
-    async fn has_later_team(&self, tried: &JobUpdate) -> bool {
-        let asked = async { self.client.job_update(Some(&self.client.job_update(None).await?)).await };
-        let latest = tokio::time::timeout(SAVING_LIMIT, asked).await;
-        matches!(latest, Ok(Ok(latest)) if latest.view.epoch > tried.view.epoch)
     }
 
     /// Acknowledges the batches that are `saved`, each only after all before it, and reports each. Once no more come, it
