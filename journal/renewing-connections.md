@@ -25,6 +25,20 @@ That way takes a quarter of the link's time-out and a second, so 3.2 s on 240 ho
 
 A large message that a thread writes directly is now copied once. Nodes that all share one host keep nothing. [With 32 hosts](cheap-small-steps.md#what-was-built) no cost in time shows, and the largest node takes 148 MiB for 136.
 
+## Pledges
+
+Between its consent to a new connection and the move, an end still writes on the old one, and [must not forget those frames](hifi-and-hi-c-on-64-hosts.md#the-false-alarm). At first such a link could keep 6 MB whatever the others had.
+That broke `--memory`. A pledge lasts for up to a time-out if the new connection stalls, and all links of a node have one at once if its own network has stalled. So 63 links could keep 378 MiB where a pool of 3.5 GiB had granted 149 (calculated).
+
+Now an eighth of the grant is kept free for links with a pledge, and no link goes beyond the grant. In a test, 16 pledged links that are each given 6 MiB keep the 1 MiB of their grant, and 4 KiB each.
+
+| Not taken | Why not |
+|---|---|
+| Reserving 6 MB in the pool for each pledge | The pool may have to spill for that, on the task that watches all links. A pool at its least has 4 MB, and could renew nothing |
+| Stopping a pledged link that has no room | It silences a sound link whenever the new connection stalls |
+
+The price is that a pledge can run out. With that pool, three links can write their whole 6 MB during the round trip. If more do, a move may find frames gone, which costs an epoch.
+
 ## Noticing
 
 Pinging every link each half second would cost 480 frames a second on each of 240 hosts. The sender's kernel already knows: `TCP_INFO` shows that the same packet has timed out several times, which

@@ -19,8 +19,10 @@ const MOST_BYTES: usize = 6 << 20;
 const MOST_BYTES_OF_NODE: usize = 256 << 20;
 /// The frames take at most this part of the pool.
 const POOL_PER_KEPT_BYTE: u64 = 24;
+const COMMON_PER_PLEDGED_BYTE: usize = 4;
 
-/// What the links of a node may keep together. Half of it is divided among them, and the rest goes to those that come first.
+/// What the links of a node may keep together. Half of it is divided among them. The rest is common, and goes to those that come
+/// first, but for a quarter of that, which only links with a [`Pledge`] may take.
 #[derive(Default)]
 pub(crate) struct Allowance {
     for_each_link: AtomicUsize,
@@ -47,8 +49,8 @@ pub(crate) struct Kept {
     pledges: Arc<()>,
 }
 
-/// While this lasts, its link keeps as much as any link may, and the others make room. It covers the round trip between the
-/// consent to a new connection and the move, during which the old one may still take frames.
+/// While this lasts, its link may use the part of the [`Allowance`] that others must leave free. It covers the round trip between
+/// the consent to a new connection and the move, during which the old one may still take frames.
 pub(crate) struct Pledge {
     _counted: Arc<()>,
 }
@@ -89,8 +91,9 @@ impl Kept {
         state.bytes += frame.capacity();
         state.frames.push_back(frame);
         let Allowance { common, common_used, .. } = &*self.allowance;
-        let must_yield = || common_used.load(Relaxed) > common.load(Relaxed) && Arc::strong_count(&self.pledges) == 1;
-        while self.settle(&mut state) > 0 && (must_yield() || state.bytes > MOST_BYTES) {
+        let (common, is_pledged) = (common.load(Relaxed), Arc::strong_count(&self.pledges) > 1);
+        let most = if is_pledged { common } else { common - common / COMMON_PER_PLEDGED_BYTE };
+        while self.settle(&mut state) > 0 && (common_used.load(Relaxed) > most || state.bytes > MOST_BYTES) {
             state.forget_oldest();
         }
     }
@@ -107,7 +110,7 @@ impl Kept {
         }
     }
 
-    /// Promises to keep all that follows the frames that the peer has `received`, unless some of it has been forgotten.
+    /// Gives first call on memory to all that follows the frames that the peer has `received`, unless some of it has been forgotten.
     pub fn pledge(&self, received: u32) -> Option<Pledge> {
         let pledge = Pledge { _counted: self.pledges.clone() };
         self.acknowledge(received);
@@ -136,33 +139,55 @@ impl Kept {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_link_keeps_its_share_whatever_another_has_taken_and_knows_when_it_has_forgotten_too_much() {
+    fn links(count: usize, bytes: usize) -> (Arc<Allowance>, Vec<Kept>) {
         let allowance = Arc::<Allowance>::default();
-        allowance.grant(&Pool::new(40 * LEAST_BYTES as u64 * POOL_PER_KEPT_BYTE, std::env::temp_dir()), 2).unwrap();
-        let [greedy, modest] = [(); 2].map(|()| Kept::new(allowance.clone()));
-        let push = |kept: &Kept, count| (0..count).for_each(|number| kept.push(Arc::new(vec![number; LEAST_BYTES])));
-        let numbers = |kept: &Kept| kept.unacknowledged().map(|frames| Vec::from_iter(frames.iter().map(|it| it[0])));
-        push(&greedy, 40);
-        push(&modest, 11);
-        assert_eq!((numbers(&greedy), numbers(&modest)), (None, Some((0..11).collect())));
-        greedy.acknowledge(8);
-        assert_eq!(numbers(&greedy), None);
-        greedy.acknowledge(9);
-        assert_eq!(numbers(&greedy), Some((9..40).collect()));
-        [39, 20].into_iter().for_each(|received| greedy.acknowledge(received));
-        assert_eq!((numbers(&greedy), allowance.common_used.load(Relaxed)), (Some(vec![39]), 0));
+        allowance.grant(&Pool::new(bytes as u64 * POOL_PER_KEPT_BYTE, std::env::temp_dir()), count).unwrap();
+        (allowance.clone(), Vec::from_iter((0..count).map(|_| Kept::new(allowance.clone()))))
+    }
+
+    fn push(kept: &Kept, count: usize) {
+        (0..count).for_each(|number| kept.push(Arc::new(vec![number as u8; LEAST_BYTES])));
+    }
+
+    fn numbers(kept: &Kept) -> Option<Vec<u8>> {
+        kept.unacknowledged().map(|frames| frames.iter().map(|it| it[0]).collect())
     }
 
     #[test]
-    fn what_is_written_between_a_pledge_and_its_end_is_kept_though_there_is_no_room() {
-        let kept = Kept::new(Arc::default());
-        let push = |count| (0..count).for_each(|_| kept.push(Arc::new(vec![0; LEAST_BYTES])));
+    fn a_link_keeps_its_share_whatever_another_has_taken_and_knows_when_it_has_forgotten_too_much() {
+        let (allowance, links) = links(2, 40 * LEAST_BYTES);
+        let (greedy, modest) = (&links[0], &links[1]);
+        push(greedy, 40);
+        push(modest, 11);
+        assert_eq!((numbers(greedy), numbers(modest)), (None, Some((0..11).collect())));
+        greedy.acknowledge(13);
+        assert_eq!(numbers(greedy), None);
+        greedy.acknowledge(14);
+        assert_eq!(numbers(greedy), Some((14..40).collect()));
+        [39, 20].into_iter().for_each(|received| greedy.acknowledge(received));
+        assert_eq!((numbers(greedy), allowance.common_used.load(Relaxed)), (Some(vec![39]), 0));
+    }
+
+    #[test]
+    fn what_is_written_between_a_pledge_and_its_end_is_kept_though_others_have_left_no_room() {
+        let (_, links) = links(2, 40 * LEAST_BYTES);
+        let (greedy, kept) = (&links[0], &links[1]);
+        push(greedy, 40);
+        push(kept, 11);
         let pledge = kept.pledge(0);
-        push(5);
-        assert_eq!(kept.unacknowledged().map(|frames| frames.len()), Some(5));
+        push(kept, 5);
+        assert_eq!(kept.unacknowledged().map(|frames| frames.len()), Some(16));
         drop(pledge);
-        push(1);
-        assert!(kept.pledge(0).is_none() && kept.pledge(5).is_some());
+        push(kept, 1);
+        assert!(kept.pledge(0).is_none() && kept.pledge(16).is_some());
+    }
+
+    #[test]
+    fn links_that_are_all_renewed_at_once_keep_no_more_than_the_pool_has_granted() {
+        let (_, links) = links(16, 1 << 20);
+        let _pledges = Vec::from_iter(links.iter().map(|it| it.pledge(0).unwrap()));
+        links.iter().for_each(|it| push(it, MOST_BYTES / LEAST_BYTES));
+        let bytes: usize = links.iter().map(|it| it.state.lock().bytes).sum();
+        assert_eq!(bytes, (1 << 20) + 16 * LEAST_BYTES);
     }
 }
