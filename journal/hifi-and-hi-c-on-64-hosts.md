@@ -36,7 +36,7 @@ The limit is 140 s. Of the tail of 92 s, node 0 made 44: it lays the graph out a
 
 While the contacts came in, the readers of one node's links were 3 s behind, which [passed for silence](a-thousand-hosts.md#what-was-found). So it replaced connections that were sound and busy.
 One of those then closed, and the link's frames were gone. By reading, that is a race: an end consents to a new connection if it has kept all frames, but goes on writing on the old one for a round trip, which took 0.6 s here, and may forget some.
-A link now [pledges](../crates/exchange/src/kept.rs) to keep up to 6 MB from its consent until it has moved, and the other links make room. Stopping the old connection meanwhile would silence a sound link whenever the new one stalls.
+A link now [pledges](renewing-connections.md#pledges) to keep its frames from its consent until it has moved. Stopping the old connection meanwhile would silence a sound link whenever the new one stalls.
 
 The new epoch repeated the layout and the consensus, since the contigs had no checkpoint.
 
@@ -62,7 +62,7 @@ The build is `717be590`, and the seed 27034. The run is `hifi-hic-064-wheat-b`. 
 The rule for lone alleles has made the alternates five times as large, with errors that recur.
 
 There was no false alarm of a link. **But a host with a slow disk was left out during ingest, for a wait of 4.8 s, and that cost about 55.** Two files then had to be read again from their start, each by one thread, and one of them was on that host alone.
-So the job paused, took the host back to read it, and left it out again. The cost of a new epoch that the leader reckons with does not include such reading. That is open.
+So the job paused, took the host back to read it, and left it out again. The cost of a new epoch that the leader reckons with did not include such reading. [Now it does](leaving-hosts-out.md#files-that-would-be-read-again).
 
 ## The accession, cut short
 

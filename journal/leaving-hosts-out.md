@@ -34,6 +34,22 @@ missed a host that stuttered, and evicted a node that spent 10 s on one shard.
 
 The root of a reduction takes turns. With a fixed root, a fault of its link looks exactly like a network that is bad for all.
 
+## Files that would be read again
+
+[On 64 hosts](hifi-and-hi-c-on-64-hosts.md#again-with-the-rules-for-arrays-and-flanks), a host with a slow disk was left out during ingest for a wait of 4.8 s, and that cost 55. The cost of an epoch counted no work of ingest,
+since saved batches stay. But a compressed file that one member reads must be inflated again from its start.
+
+Each member now [reports](../crates/cluster/src/job/ingest/unfinished.rs) how long it would take to get as far again in its unfinished files, and the longest such time is added to the cost.
+That is the time since the file was begun, without the time spent on saving its batches, and at most the processor time used. So a slow disk or a process that keeps stopping does not raise its own price.
+
+| Not taken | Why not |
+|---|---|
+| A host stays while it alone has a file to read | A disk that crawls from the start would hold the job up without bound, where a supplier saves nothing on its own disk. And one of the two files in that run was another host's |
+| The cost is all the time that ingest has taken | A host that is sick from the start could never run up that debt. Plain files and streams repeat nothing |
+
+A test of the coordinator shows the rule: with 30 s of such reading, a host whose disk holds everybody up is still in the team after 25 s, and has gone by 45. Without any, it has gone by 10.
+The simulator's reading takes no time, so it does not meet this rule. It has not run on real hosts.
+
 ## On 8 hosts
 
 `40e89f8` on virtual machines of 4 cores, each with 0.33 Gbases of `plant` as gzip pairs. Seconds run from the last start to the

@@ -272,6 +272,10 @@ impl Reporter {
         self.update(|report| (report.batches, report.is_saved) = (held, false));
     }
 
+    pub fn note_time_to_read_again(&self, time: Duration) {
+        self.update(|report| report.seconds_to_read_again = time.as_secs() as u32);
+    }
+
     pub fn note_damage(&self, is_met: bool) {
         self.update(|report| report.has_met_damage = is_met);
     }

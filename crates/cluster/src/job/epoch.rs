@@ -72,6 +72,7 @@ impl EpochContext {
             submit_handler,
             reporter,
             observer: &**observer,
+            scheduler: &*node.scheduler,
             stamper: node.stamper,
             compared_files: &node.compared_files,
         }

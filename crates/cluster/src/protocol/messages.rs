@@ -246,6 +246,8 @@ pub(crate) struct Report {
     /// The members from which not even a ping has come for half of the time that a link may be silent.
     pub unheard: Vec<usize>,
     pub effort: Effort,
+    /// What a new team would need to get as far as it is in the files that it reads from their start.
+    pub seconds_to_read_again: u32,
     /// Its team held so many different batches when it last took stock.
     pub batches: u64,
     /// Whether the input is complete, and all that this node holds of it is synced.

@@ -227,7 +227,8 @@ fn cost(roster: &Roster, deadline: &Deadline) -> Duration {
     deadline.stretch(least_link_timeout(roster.members.len()) * 3 / 4 + Duration::from_secs_f32(repeated(roster)))
 }
 
-/// The seconds of work that a new epoch would repeat.
+/// The seconds of work that a new epoch would repeat. All would wait for the file that takes longest to read again.
 fn repeated(roster: &Roster) -> f32 {
-    PART_REPEATED * median(roster.reports().map(|(_, report)| report.effort.worked))
+    let reading = roster.reports().map(|(_, report)| report.seconds_to_read_again).max().unwrap_or(0);
+    reading as f32 + PART_REPEATED * median(roster.reports().map(|(_, report)| report.effort.worked))
 }

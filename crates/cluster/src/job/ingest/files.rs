@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use thresh_assembly::TailCache;
-use thresh_exchange::{Interrupted, Result};
+use thresh_exchange::{Interrupted, Result, Scheduler};
 use thresh_reads::{Batch, InputError, OpenInputs, Scratch, Stamper, Summary};
 use thresh_rules::library::GivenAs;
 use thresh_slices::AccessPoints;
@@ -17,6 +17,7 @@ use super::batch_writer::BatchWriter;
 use super::inventory::BatchInventory;
 use super::read_failures::ReadFailures;
 use super::rereading::Rereading;
+use super::unfinished::Unfinished;
 use super::whole::{WholeReader, estimate_batches};
 use crate::config::Config;
 use crate::control::progress::Reporter;
@@ -32,6 +33,7 @@ pub(super) struct FileReader<'a> {
     pub config: &'a Config,
     pub reporter: &'a Reporter,
     pub observer: &'a dyn Observer,
+    pub scheduler: &'a dyn Scheduler,
     pub whole: WholeReader<'a>,
     pub sources: &'a [Source],
     pub inventories: &'a [BatchInventory],
@@ -115,18 +117,23 @@ impl FileReader<'_> {
 
         let inflating = self.config.workload(0).inflating_threads(self.config.memory);
         let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
+        let report = |time| self.reporter.note_time_to_read_again(time);
+        let unfinished = Unfinished::new(self.scheduler, &report);
         team.map(wholes, |source| {
             let stop = |error| self.interrupt(source, error, 0..u64::MAX);
             if is_relieved.load(Relaxed) {
                 return Ok(());
             }
+            let begun = unfinished.begin(source, threads);
             self.whole.read(&sources[source], threads, stop, |ordinal, batch| {
                 if is_relieved.load(Relaxed) {
                     return Ok(ControlFlow::Break(()));
                 }
                 self.ensure_unmodified(source)?;
                 if !self.inventories[source].holds(ordinal) {
-                    return self.save(&self.placement, source, ordinal, batch).map(ControlFlow::Continue);
+                    return begun
+                        .saving(|| self.save(&self.placement, source, ordinal, batch))
+                        .map(ControlFlow::Continue);
                 }
                 // Reaching the first missing batch may take minutes. A member that showed no progress for so long
                 // would be taken for stuck, and dropped from the team.

@@ -23,6 +23,7 @@ mod rereading;
 mod restore;
 mod slow_partners;
 mod streams;
+mod unfinished;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +31,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_assembly::{HeadStart, TailCache};
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Scheduler};
 use thresh_reads::{Stamp, Stamper};
 use thresh_slices::AccessPoints;
 use tokio::sync::watch;
@@ -90,6 +91,7 @@ pub(super) struct Ingest<'a> {
     pub submit_handler: &'a watch::Sender<Option<Arc<SubmitHandler>>>,
     pub reporter: &'a Reporter,
     pub observer: &'a dyn Observer,
+    pub scheduler: &'a dyn Scheduler,
     pub stamper: Stamper,
     pub compared_files: &'a Mutex<ComparedFiles>,
 }
@@ -196,6 +198,7 @@ impl Ingest<'_> {
                     config: self.config,
                     reporter: self.reporter,
                     observer: self.observer,
+                    scheduler: self.scheduler,
                     whole: self.whole_reader(),
                     sources: &sources,
                     inventories: &inventories,

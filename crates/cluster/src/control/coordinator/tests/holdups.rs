@@ -79,6 +79,26 @@ fn a_host_that_writes_is_left_out_only_if_it_stands_out_and_the_others_wait() {
 }
 
 #[test]
+fn a_host_with_a_slow_disk_stays_until_it_has_cost_more_than_reading_the_unfinished_files_again() {
+    let team_after = |seconds, reader, seconds_to_read_again| {
+        let mut leader = Leader::in_first_epoch();
+        leader.run(seconds, |leader, node| Report {
+            effort: Effort { on_disk: if node == 1 { 1.0 } else { 0.01 }, ..Effort::default() },
+            seconds_to_read_again: if node == reader { seconds_to_read_again } else { 0 },
+            phase: Phase::INGEST,
+            activity: leader.now.as_secs(),
+            ..Report::default()
+        });
+        leader.team().1
+    };
+    assert_eq!(team_after(10, 1, 0), [0, 2, 3]);
+    for reader in [1, 2] {
+        assert_eq!(team_after(25, reader, 30), [0, 1, 2, 3]);
+        assert_eq!(team_after(45, reader, 30), [0, 2, 3]);
+    }
+}
+
+#[test]
 fn a_host_that_holds_the_others_up_now_and_then_is_named_but_stays() {
     let mut leader = Leader::in_first_epoch();
     leader.run(60, |leader, node| {

@@ -1,0 +1,63 @@
+//! Times the files that a member is reading from their start, since a new team would have to do that again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_exchange::Scheduler;
+use tokio::time::Instant;
+
+/// The files that one member has begun and not finished. A file is given by its source's index.
+pub(super) struct Unfinished<'a> {
+    scheduler: &'a dyn Scheduler,
+    /// Is told how long the slowest of them would take to get as far again.
+    report: &'a (dyn Fn(Duration) + Sync),
+    times: Mutex<BTreeMap<usize, Duration>>,
+}
+
+/// One of them, until this is dropped.
+pub(super) struct Begun<'a> {
+    files: &'a Unfinished<'a>,
+    source: usize,
+    threads: u32,
+    began: Instant,
+    processor_time_before: Duration,
+    /// What its threads together have spent on saving its batches.
+    saving: Mutex<Duration>,
+}
+
+impl<'a> Unfinished<'a> {
+    pub fn new(scheduler: &'a dyn Scheduler, report: &'a (dyn Fn(Duration) + Sync)) -> Self {
+        Self { scheduler, report, times: Mutex::default() }
+    }
+
+    pub fn begin(&self, source: usize, threads: usize) -> Begun<'_> {
+        let (began, processor_time_before) = (Instant::now(), self.scheduler.processor_time());
+        Begun { files: self, source, threads: threads as u32, began, processor_time_before, saving: Mutex::default() }
+    }
+
+    fn set(&self, source: usize, time: Duration) {
+        let mut times = self.times.lock();
+        times.insert(source, time);
+        times.retain(|_, time| !time.is_zero());
+        (self.report)(times.values().copied().max().unwrap_or_default());
+    }
+}
+
+impl Begun<'_> {
+    /// Calls `save` for one batch. That would not be repeated, and nor would the time for which the process has not run.
+    pub fn saving<T>(&self, save: impl FnOnce() -> T) -> T {
+        let (start, saved) = (Instant::now(), save());
+        let mut saving = self.saving.lock();
+        *saving += start.elapsed();
+        let computed = self.files.scheduler.processor_time().saturating_sub(self.processor_time_before);
+        self.files.set(self.source, self.began.elapsed().saturating_sub(*saving / self.threads).min(computed));
+        saved
+    }
+}
+
+impl Drop for Begun<'_> {
+    fn drop(&mut self) {
+        self.files.set(self.source, Duration::ZERO);
+    }
+}
