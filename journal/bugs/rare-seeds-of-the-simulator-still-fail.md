@@ -80,6 +80,9 @@ This pinned seed took 65 s, for 60, after a change of timing. One of two nodes o
 A node now goes with its neighbour from three quarters of that debt. The seed had come to pass again by another change of timing, so it does not show this fix.
 The host had also crawled for 30 s without any debt. That was not traced, and may be [the known cause](lossy-host-that-moves-most-data-stays-long.md).
 
+It failed again, by 0.3 s, after changes to the client and to the heartbeats. The lossy node led, and lost its office while both had a debt. A new leader is handed only the greatest debt, which was the sound node's.
+So that one was 1.5 s ahead, and was left out alone again. Links are charged to hosts, and cannot tell their nodes apart. Now a debt for the network takes along every node of that host that has any. The crawl is still there.
+
 ### Seed 81000057
 
 `a_sick_host_costs_at_most_twice_the_time_and_ten_seconds` allows 67 s for this seed, in which a link of 20 Mbit/s holds up a client. The job needs about 60, and there the script's wait for any event gave up.

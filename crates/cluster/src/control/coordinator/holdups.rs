@@ -153,7 +153,9 @@ impl Holdups {
             }
         }
         let (host, mut sick, mut orders) = (worst.map(|it| roster.host_of(it.0)), BTreeMap::new(), Vec::new());
-        let least_debt = LEFT_OUT_TOGETHER_FROM * cost.as_secs_f32();
+        // Links are charged to their host, so the debts of its nodes do not tell whose they are. A new leader knows only the greatest.
+        let is_by_links = worst.is_some_and(|(worst, _)| self.accounts[&worst].own_cause().is_none());
+        let least_debt = if is_by_links { 0.0 } else { LEFT_OUT_TOGETHER_FROM * cost.as_secs_f32() };
         for (&node, account) in self.accounts.iter_mut().filter(|(_, account)| account.debt > least_debt) {
             let Some(complaint) = host.filter(|&it| it == roster.host_of(node)).map(|it| account.complaint(it)) else {
                 continue;
@@ -208,16 +210,20 @@ impl Account {
         (partner, self.seconds_lost(|cause| partner.is_none() || cause != Cause::Network(partner)))
     }
 
+    /// What has cost over a third of the time, other than its network.
+    fn own_cause(&self) -> Option<Cause> {
+        let is_large = |one: &Cause| 3.0 * self.seconds_lost(|it| it == *one) > self.seconds_lost(|_| true);
+        [Cause::Stops, Cause::Disk, Cause::Program].into_iter().find(is_large)
+    }
+
     fn complaint(&self, host: &str) -> String {
-        let [all, stops, program, disk] = [None, Some(Cause::Stops), Some(Cause::Program), Some(Cause::Disk)]
-            .map(|one| self.seconds_lost(|it| one.is_none_or(|one| one == it)));
-        let what = match () {
-            () if 3.0 * stops > all => format!("its process on {host} keeps stopping"),
-            () if 3.0 * disk > all => format!("the disk of {host} is slow"),
-            () if 3.0 * program > all => format!("its work stands still, perhaps on the disk of {host}"),
-            () => format!("the network of {host} is slow"),
+        let what = match self.own_cause() {
+            Some(Cause::Stops) => format!("its process on {host} keeps stopping"),
+            Some(Cause::Disk) => format!("the disk of {host} is slow"),
+            Some(Cause::Program) => format!("its work stands still, perhaps on the disk of {host}"),
+            Some(Cause::Network(_)) | None => format!("the network of {host} is slow"),
         };
-        format!("{what}, which has kept the others waiting for {:.1} s", all.max(self.debt))
+        format!("{what}, which has kept the others waiting for {:.1} s", self.seconds_lost(|_| true).max(self.debt))
     }
 }
 
