@@ -14,6 +14,20 @@ and tasks [are sent again](../crates/cluster/src/rpc/persistent.rs) on a new con
 These are single runs on a busy machine, with the same contigs. The simulator has no kernel's view, and there a stall is noticed by its silence, within 2 s.
 That way takes a quarter of the link's time-out and a second, so 3.2 s on 240 hosts. It is needed only where something other than TCP stalls, such as a proxy.
 
+## What a stall of 10 s costs
+
+**About a second, and no epoch.** Eight hosts in a network namespace, each held to 0.34 cores by a cgroup, assembled `plant` at 60 Mb (seed 7913). All packets of the open connections between two of them were dropped for 10 s.
+The build is from just before `033bf1be`, and the machine was busy.
+
+| The stall begins in | The link is replaced after | The job takes |
+|---|---|---|
+| No stall | | 26.6, 27.0, 27.9 s |
+| The scatter | 1.4 s | 28.1 |
+| Counting | 1.0 s | 29.2 |
+| Cleaning | 1.2 s | 28.4 |
+
+That is 1.1 to 2.2 s over the median, where the aim is under 3. A fourth job ended before its stall did, and its steps took 26.3 s, as calm ones do. It has not been timed on separate hosts.
+
 ## How to keep the frames
 
 | Option | Why it was or was not chosen |

@@ -125,3 +125,4 @@ Its connections also change every draw of the simulator, and two seeds that must
 In seed 27 of `links_that_the_job_itself_fills_cost_no_host`, a client takes 52 s and the sample 71, and the job misses its limit. Seed 42001982 with pairs [waits for a crawling disk](bugs/restart-waits-for-a-crawling-disk.md).
 
 **The 3.5 is out of reach of these two alone.** It needs 14.6 s, and the steps between them take 14.7. In the profile those had 326 CPU seconds, where 8 nodes needed 103 for the whole job. About a quarter is the kernel's sending, receiving and waking.
+So the ratio stays at 5.0. Those 326 CPU seconds fill 32 cores for 10.2 s, and starting and ending take 5.6. Steps without any waiting would therefore still give 3.7. The nodes' own work has to fall, and [its profile is flat](what-240-hosts-wait-for.md#a-thousand-nodes).

@@ -107,3 +107,20 @@ The aim was 1.15, so **the last case is missed.** The cold runs flatter the firs
 That is 6% of the job, and the results must arrive on that host. Where all hosts share OUT, as under Slurm, they write and check their own ranges.
 Among three large hosts and five small ones, eight lanes go to the large as 3, 3 and 2, and the small wait. Slices would take as long by the estimate that decides this.
 With all reads on one host, ingest took 9.0 s for 5.3. That host lends the slices of a superstep before any are read, so the others wait while it sends. Lending the next ones meanwhile was not tried.
+
+## Where three large hosts among eight lose their quarter
+
+The same case ran three more times, in turn with its ideal, on seed 7913 and a build from just before `033bf1be`. The machine was busy, but the cgroups had their cores.
+It took 33.6, 33.5 and 33.3 s, for 27.9, 26.6 and 27.0. So it is **1.24 again by the medians, and 1.15 stays missed.** These are the medians of the phases.
+
+| Seconds | Equal hosts | Three large, five small | Lost | Why |
+|---|---|---|---|---|
+| Publish | 1.2 | 2.7 | 1.5 | The first host is a small one, with under half of the equal hosts' speed. It alone writes and reads back the results |
+| Ingest | 5.1 | 6.3 | 1.2 | The small hosts read nothing, since a lane cannot be divided without inflating it twice |
+| Trim | 0.0 | 0.7 | 0.7 | They then trim the copies that they are to scan |
+| Sample and piles | 2.1 | 2.7 | 0.6 | Not traced |
+| Scatter and count | 6.0 | 6.5 | 0.5 | These are dealt well |
+| All later steps but publishing, about 100 | 11.8 | 13.2 | 1.4 | Not traced. No phase loses over 0.4 |
+
+1.15 allows 4.0 s, and 6.5 are lost. The first three rows come to 3.4, and follow from what a small host must do alone or cannot share. So no single change would do: it takes the whole of publishing and nearly all of ingest's loss.
+Neither `--parts` nor a large first host was timed. Sending a batch's tails along with its copy would save the third row, and was not tried.

@@ -10,7 +10,23 @@ It loses no saved read, and goes on with more memory. By the guide, a record of 
 **Why it is open.** Those lists could spill, but the store, the bindings and the inventories all use them, and every acknowledgement rests on those. That change was not tried.
 Batches that grow with their number would only move the limit, since each thread holds one, and would change what a stream's saved batches mean.
 Letting small batches grow to the usual size would make the script pass, and help no job of the default size. The free disk bounds a pipe, but lists for a terabyte of it would take 2 GB at every start.
-With the default `--batch-size`, the least memory of one node lists over 20 GB of text.
+With the default `--batch-size`, the least memory of one node lists over 20 GB of text, and each further gigabyte about 2 TB.
+
+**The lists are not the only cause, nor the first.** These ran on one node of one thread, once each, with a build from just before `033bf1be`.
+
+| Through a pipe | Batches | The node's memory |
+|---|---|---|
+| 2.4 Gb of `wheat` at the default `--batch-size`, in the least memory | 601, of about 2,600 that may be listed | **80M of its 63M,** with a warning and exit 0 |
+| 86 Mb in batches of 1M | 84 | 17 MiB of heap while it reads, and 34 afterwards |
+| The same in batches of 4K | 21,419 | 50 and 110, so 1.6 and 3.6 KB a batch |
+| The same, with all of mimalloc's blocks in a mapped file | 21,419 | 7 and 69, besides the pages of that file. It took 15.3 CPU seconds for 4.4 |
+
+So at the default size, the lists are about 2 of the 17 MiB by which the first job went over. The rest fits what a job of files is asked for at the start: a byte for 128 bases, which is 18 MiB here.
+That is for the write buffers of the buckets, and for the place and checksum of each piece that is spilled. Spilling the lists of batches would therefore turn the refusal into a silent excess, and mend nothing.
+The least memory would have to stop growing with the input. That takes an index of the spills that itself spills, as well as lists of replicas, bindings and verdicts that do.
+
+The last row tried to get all of that at once, by letting the kernel page the heap. A preloaded library mapped a file in place of mimalloc's arena. About half of the growth stayed in large blocks, and the job took 3.5 times the CPU time.
+Such pages would also have no checksum, though they hold the bindings, and a disk that hangs would stop the heartbeats. It was not built.
 
 **A giant record.** A batch holds whole reads, and each thread needs three bytes for each of its letters. In the least memory that refuses a record of over 10 Mb. Splitting it would need
 k, which saved reads do not know, since they serve any. [The chromosomes of a FASTA file](chromosome-ends-a-started-job.md) are now found at the start. One in a pipe, after short records, or late in a large file is not.
