@@ -58,7 +58,7 @@ The build is `717be590`, and the seed 27034. The run is `hifi-hic-064-wheat-b`. 
 | Seconds of cutting; overlaps; node 0's layout; Hi-C | 10.7; 33; 20; 28 | 7.2; 20; 15; 43 |
 | Connections that were replaced or waited for | 31 | 2 |
 
-**The rule against overlaps by repeats removed no misjoins at this size.** They are about one in 45 Mb. Small samples do not show them, so they must be traced in a sample of a gigabase or more.
+**The rule against overlaps by repeats removed no misjoins at this size.** They are about one in 45 Mb, but [most proved to be the judge's](hifi-misjoins.md). Small samples do not show them, so they must be traced in a sample of a gigabase or more.
 The rule for lone alleles has made the alternates five times as large, with errors that recur.
 
 There was no false alarm of a link. **But a host with a slow disk was left out during ingest, for a wait of 4.8 s, and that cost about 55.** Two files then had to be read again from their start, each by one thread, and one of them was on that host alone.

@@ -22,6 +22,8 @@ const HEAVY_END: u64 = 30;
 const ALIKE_SPANS: u64 = 20;
 /// Their support says more than weights that differ by no more than this. In a deep molecule it says nothing, since that is thinned.
 const ALIKE_WEIGHTS: u64 = 60;
+/// A few miscorrected reads make a way no more compressed bases longer than this.
+const LONGEST_DETOUR: u64 = 15_000;
 /// A seed with up to so many tenths of the depth may be of one copy, or of its two haplotypes.
 const ANCHORED_TENTHS: i64 = 25;
 /// A bridge has at most so many reads.
@@ -43,9 +45,12 @@ struct Way {
 impl Way {
     /// Ways of one length are alleles, or one has an error that recurs. Their weights say little, since the reads that both contain
     /// count for either. Of other ways, the one that passes over a copy of a repeat has more support, but less weight.
-    /// One with far less support is a detour through reads that were corrected to another copy.
+    /// One with far less support is a detour through reads that were corrected to another copy, unless it has a whole copy more.
+    /// A long way is thin somewhere by chance, and the way past it has no read that could be.
     fn is_better_than(self, other: Self) -> bool {
-        let is_miscorrected = self.support.max(other.support) / 3 > self.support.min(other.support);
+        let has_copy_more =
+            self.span.abs_diff(other.span) > LONGEST_DETOUR && self.weight.abs_diff(other.weight) > HEAVY_END;
+        let is_miscorrected = !has_copy_more && self.support.max(other.support) / 3 > self.support.min(other.support);
         let are_alike =
             self.span.abs_diff(other.span) <= ALIKE_SPANS && self.weight.abs_diff(other.weight) <= ALIKE_WEIGHTS;
         if are_alike || is_miscorrected {

@@ -38,7 +38,12 @@ pub(super) fn consensus(spellings: &[&[u8]], out: &mut Vec<u8>) {
     if let Some(most) = majority(spellings) {
         return out.extend_from_slice(most);
     }
-    out.extend(median_runs(spellings).unwrap_or_else(|| {
+    // Between the alleles AAC and ACC, a few errors make the median AC. An allele has more reads than that.
+    let unless_between_alleles = |median: Vec<u8>| {
+        let reads = spellings.iter().filter(|&&it| it == median).count();
+        other_allele(spellings, &median).filter(|it| it.1 > reads).map_or(median, |it| it.0.to_vec())
+    };
+    out.extend(median_runs(spellings).map(unless_between_alleles).unwrap_or_else(|| {
         let mut by_len = spellings.to_vec();
         by_len.sort_unstable_by_key(|bases| (bases.len(), *bases));
         let (median, equal) = (by_len[by_len.len() / 2].len(), by_len.chunk_by(|a, b| a == b));

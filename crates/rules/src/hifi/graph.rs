@@ -4,6 +4,7 @@
 //! removed can be brought back and be laid out in its turn.
 
 use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use super::overlaps::Arc;
 use super::{ReadId, Vertex};
@@ -141,11 +142,29 @@ impl Graph {
         &self.arcs[start as usize..][..used.into()]
     }
 
+    /// The arcs that a vertex had before cleaning.
+    fn all_arcs(&self, from: Vertex) -> impl Iterator<Item = Arc> {
+        let (start, all, _) = self.lists[from.index()];
+        self.arcs[start as usize..][..all.into()].iter().copied()
+    }
+
     /// The longest overlap that a vertex had with a read that is in a draft by now.
     pub(super) fn arc_to_draft(&self, from: Vertex) -> Option<Arc> {
-        let (start, all, _) = self.lists[from.index()];
-        let arcs = self.arcs[start as usize..][..all.into()].iter().copied();
-        arcs.filter(|arc| self.states[arc.to.read() as usize] == State::LaidOut).max_by_key(|&arc| (arc.overlap, arc))
+        let arcs = self.all_arcs(from).filter(|arc| self.states[arc.to.read() as usize] == State::LaidOut);
+        arcs.max_by_key(|&arc| (arc.overlap, arc))
+    }
+
+    /// The vertices that one overlaps by at least so much, whatever cleaning has removed, the longest overlaps first.
+    pub(super) fn overlapped(&self, from: Vertex, least_overlap: u32) -> impl Iterator<Item = Vertex> {
+        let mut found = Vec::new();
+        let mut next = BinaryHeap::from_iter(self.all_arcs(from).map(|arc| (arc.overlap, arc.to)));
+        std::iter::from_fn(move || {
+            let (overlap, to) = std::iter::from_fn(|| next.pop()).find(|it| !found.contains(&it.1))?;
+            let implied = |arc: Arc| ((overlap + arc.overlap).saturating_sub(self.node(to).span), arc.to);
+            next.extend(self.all_arcs(to).map(implied));
+            found.push(to);
+            (overlap >= least_overlap).then_some(to)
+        })
     }
 
     /// The number of arcs that lead to a vertex.

@@ -13,10 +13,14 @@ const LEAST_WEIGHT: u64 = 3;
 /// Cleaning makes alternates only of paths with fewer compressed bases than this.
 const LONGEST_REMOVED: i64 = 40_000;
 
-/// A short one is an allele if its reads have this percentage of the usual support. Otherwise it is an error that recurs.
+/// A short one is an allele if one of its reads has this percentage of the usual support. Otherwise it is an error that recurs.
 const ALLELE_PERCENT: i64 = 25;
 /// The reads that share such an error make no longer path.
 const MOST_ERRONEOUS_READS: usize = 12;
+
+/// An end remembers so many reads that it overlaps, by at least so many compressed bases.
+const MOST_OVERLAPPED: usize = 16;
+const LEAST_OVERLAPPED: u32 = 1500;
 
 /// A read in a draft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +44,8 @@ pub struct Draft {
     pub is_alternate: bool,
     /// The arcs that lead on from its first end and from its last, where those are ends of paths of the graph.
     pub links: [Vec<Arc>; 2],
+    /// The reads that those two ends overlap, though cleaning may have removed the arcs, the longest overlaps first.
+    pub overlapped: [Vec<Vertex>; 2],
     /// Where those two ends belong, if it is an alternate.
     pub beside: [Option<Beside>; 2],
 }
@@ -96,8 +102,11 @@ impl Graph {
         let mut drafts = self.drafts(|_, _| true);
         self.invert();
         let is_well_read = |graph: &Self, path: &[Vertex]| {
-            let support = quantile(path.iter().map(|&it| (graph.node(it).support.into(), 1)).collect(), 50);
-            path.len() > MOST_ERRONEOUS_READS || path.len() > 1 && 100 * support >= ALLELE_PERCENT * usual_support
+            let support = path.iter().map(|&it| graph.node(it).support.into()).fold(0, i64::max);
+            // One long read may contain all others of its allele. One with an error near its end is only a tip.
+            let is_way =
+                path.len() > 1 || [path[0], path[0].flipped()].iter().all(|&it| graph.arc_to_draft(it).is_some());
+            path.len() > MOST_ERRONEOUS_READS || is_way && 100 * support >= ALLELE_PERCENT * usual_support
         };
         let removed = self.drafts(is_well_read);
         let longest = if options.haplotypes == Haplotypes::Keep { 0 } else { LONGEST_REMOVED };
@@ -123,10 +132,13 @@ impl Graph {
         let (first, last) = (path[0], path[path.len() - 1]);
         let closing = self.arc(last, first).filter(|_| may_close);
         let entries = path.windows(2).map(|two| self.arc(two[0], two[1]).expect("it is a path"));
-        let by_id = |arc: Arc| Arc { to: Vertex::new(self.node(arc.to).id, arc.to.is_reversed()), ..arc };
+        let named = |vertex: Vertex| Vertex::new(self.node(vertex).id, vertex.is_reversed());
+        let by_id = |arc: Arc| Arc { to: named(arc.to), ..arc };
         let member =
             |arc: Arc| Member { entry: by_id(arc), span: self.node(arc.to).span, weight: self.node(arc.to).weight };
         let links = [first.flipped(), last].map(|end| self.arcs(end).iter().copied().map(by_id).collect());
+        let overlapped = [first.flipped(), last]
+            .map(|end| self.overlapped(end, LEAST_OVERLAPPED).take(MOST_OVERLAPPED).map(named).collect());
         let before = |arc: Arc| Beside {
             vertex: by_id(arc).to.flipped(),
             offset: i64::from(self.node(arc.to).span) - i64::from(arc.overlap),
@@ -139,6 +151,7 @@ impl Graph {
             is_circular: closing.is_some(),
             is_alternate: false,
             links,
+            overlapped,
             beside,
         }
     }

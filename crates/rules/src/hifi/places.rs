@@ -13,6 +13,9 @@ use crate::UnitigEnd;
 use crate::alternates::Origin;
 use crate::format::Visit;
 
+/// A contig is entered by one of so many members at its end. The outermost of a repeat may reach into the flank of one copy.
+const END_MEMBERS: usize = 3;
+
 fn tile_id(draft: u32, tile: usize) -> u64 {
     u64::from(draft) << 24 | tile as u64
 }
@@ -33,9 +36,14 @@ pub fn within(draft: u32, tile: usize, len: usize, bases: Range<usize>) -> [Opti
 fn link_contigs(drafts: &[Draft], origins: &mut [[Option<Origin>; 2]]) {
     let linear = || (0..drafts.len()).filter(|&it| !drafts[it].is_alternate && !drafts[it].is_circular);
     let ends = || linear().flat_map(|number| [(number, 0), (number, 1)]);
-    let entered = HashMap::from_iter(ends().map(|(number, side)| (drafts[number].inward(side), (number, side))));
+    let entries = |(number, side): (usize, usize)| {
+        let (len, count) = (drafts[number].members.len(), END_MEMBERS.min(drafts[number].members.len()));
+        let members = drafts[number].part(if side == 0 { 0..count } else { len - count..len }, side == 1);
+        members.into_iter().map(move |it| (it.entry.to, (number, side)))
+    };
+    let entered = HashMap::from_iter(ends().flat_map(entries));
     let best =
-        |(number, side): (usize, usize)| drafts[number].links[side].iter().find_map(|it| entered.get(&it.to).copied());
+        |(number, side): (usize, usize)| drafts[number].overlapped[side].iter().find_map(|it| entered.get(it).copied());
     for from in ends() {
         let Some((number, side)) = best(from).filter(|&to| from <= to || best(to) != Some(from)) else { continue };
         let members = &drafts[number].members;

@@ -65,6 +65,27 @@ impl Piece {
             Some((bases, (kmers * reads) as u64, wide))
         })
     }
+
+    /// If its last two variants touch, makes them one by the spellings of both stretches together, and says whether it has.
+    /// One variant is in two stretches if it moves their cut, as from A|CC to AA|C.
+    fn join_variants<'a>(&mut self, spellings: impl FnOnce() -> Vec<&'a [u8]>) -> bool {
+        let [.., (first, ..), (second, ..)] = &self.variants[..] else { return false };
+        let (start, spellings) = (first.start, if first.end == second.start { spellings() } else { Vec::new() });
+        if spellings.len() < FEWEST_VOTES as usize {
+            return false;
+        }
+        let mut bases = Vec::new();
+        consensus(voting(&spellings), &mut bases);
+        let Some((allele, reads)) = other_allele(&spellings, &bases) else { return false };
+        self.bases.splice(start.., bases);
+        self.variants.splice(self.variants.len() - 2.., [(start..self.bases.len(), allele.to_vec(), reads)]);
+        true
+    }
+}
+
+/// Those of at least one spelling that vote. An odd number cannot tie, and the noisiest are the last.
+fn voting<'a, 'b>(spellings: &'a [&'b [u8]]) -> &'a [&'b [u8]] {
+    &spellings[..MOST_VOTES.min(spellings.len() - 1 + spellings.len() % 2)]
 }
 
 /// A read, with the place in its bases of each cut of the tile from the `first` on.
@@ -219,7 +240,8 @@ fn polished_from_both_ends(mut bases: Vec<u8>, [from, to]: [usize; 2], reads: &[
 /// Appends the bases from the first of the `firm` cuts to the last. The reads are in the order of their first cuts.
 fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
     let (mut waiting, mut passing) = (reads.iter().peekable(), Vec::<(&Placed, Vec<u8>)>::new());
-    let mut at = 0;
+    // The first cut of the last variant.
+    let (mut at, mut variant_from) = (0, 0);
     while at + 1 < firm.len() {
         let from = firm[at];
         while let Some(read) = waiting.next_if(|read| read.first <= from) {
@@ -235,25 +257,31 @@ fn spell_between(firm: &[usize], reads: &[Placed], pieces: &mut Vec<Piece>) {
             continue;
         };
         let piece = pieces.last_mut().expect("there is a first");
-        let mut voting = Vec::with_capacity(passing.len());
-        voting.extend(passing.iter().filter_map(|(read, bases)| Some(&bases[read.between(from, firm[next])?])));
-        // An odd number cannot tie, and the noisiest are the last.
-        voting.truncate(MOST_VOTES.min(voting.len() - 1 + voting.len() % 2));
+        let spellings_from = |from: usize| {
+            let mut spellings = Vec::with_capacity(passing.len());
+            spellings.extend(passing.iter().filter_map(|(read, bases)| Some(&bases[read.between(from, firm[next])?])));
+            spellings
+        };
+        let spellings = spellings_from(from);
+        let voting = voting(&spellings);
         let earlier = piece.bases.len();
-        consensus(&voting, &mut piece.bases);
+        consensus(voting, &mut piece.bases);
         if voting.len() < ENOUGH_VOTES && piece.bases.len() - earlier > LONG_STRETCH {
             let draft = piece.bases.split_off(earlier);
             piece.bases.extend(polished_from_both_ends(draft, [from, firm[next]], reads));
         }
-        if let Some((allele, reads)) = other_allele(&voting, &piece.bases[earlier..]) {
+        let depth: u64 = passing.iter().map(|(read, _)| u64::from(read.vote.weight)).sum();
+        piece.read_bases += depth * (piece.bases.len() - earlier) as u64;
+        if let Some((allele, reads)) = other_allele(&spellings, &piece.bases[earlier..]) {
             piece.variants.push((earlier..piece.bases.len(), allele.to_vec(), reads));
+            if !piece.join_variants(|| spellings_from(variant_from)) {
+                variant_from = from;
+            }
         }
         if voting.len() < FEWEST_VOTES as usize {
             let joined = piece.doubtful.pop_if(|last| last.end == earlier);
             piece.doubtful.push(joined.map_or(earlier, |it| it.start)..piece.bases.len());
         }
-        let depth: u64 = passing.iter().map(|(read, _)| u64::from(read.vote.weight)).sum();
-        piece.read_bases += depth * (piece.bases.len() - earlier) as u64;
         at = next;
     }
 }

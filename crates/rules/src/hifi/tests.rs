@@ -4,9 +4,12 @@ use fastrand::Rng;
 
 use super::consensus::consensus;
 use super::deep::thinned_by_counts;
+use super::graph::{Graph, Node};
+use super::overlaps::Arc;
 use super::seeds::{Counted, Seed, all_seeds, seed_of, seeds};
 use super::tokens::{common_prefix, common_suffix};
 use super::{Bases, Cut, Cutter, Depth, Match, Read, Token, Vertex, flipped};
+use crate::Options;
 use crate::long_reads::reverse_complement;
 
 fn random(rng: &mut Rng, len: usize) -> Vec<u8> {
@@ -135,4 +138,26 @@ fn the_consensus_of_an_array_is_right_though_every_read_is_wrong() {
         consensus(&Vec::from_iter(spellings.iter().map(Vec::as_slice)), &mut found);
         assert!(found == right, "seed {seed}");
     }
+}
+
+#[test]
+fn a_contig_goes_through_both_copies_of_a_tandem_duplication_though_one_read_is_thin() {
+    let node = |id| Node { id, span: 12_000, weight: 4, support: if id == 50 { 4 } else { 20 }, copy_tenths: 10 };
+    // The reads 39 and 59 end alike, in the two copies.
+    let steps = (0..99).map(|id| (id, id + 1)).chain([(39, 60), (59, 40)]);
+    let arcs = steps.flat_map(|(from, to)| {
+        let (from, arc) =
+            (Vertex::new(from, false), Arc { to: Vertex::new(to, false), overlap: 9000, ..Arc::default() });
+        [(from, arc), arc.mirrored(from)]
+    });
+    let drafts = Graph::new((0..100).map(node).collect(), arcs.collect()).lay_out(&Options::DEFAULT);
+    assert_eq!(Vec::from_iter(drafts.iter().map(|it| it.members.len())), [100]);
+}
+
+#[test]
+fn a_few_errors_between_two_alleles_do_not_make_the_consensus() {
+    let [one, other, short]: [&[u8]; 3] = [&[0, 0, 1], &[0, 1, 1], &[0, 1]];
+    let mut bases = Vec::new();
+    consensus(&[vec![one; 7], vec![other; 6], vec![short; 2]].concat(), &mut bases);
+    assert_eq!(bases, one);
 }

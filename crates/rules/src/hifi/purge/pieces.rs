@@ -124,11 +124,16 @@ impl Pieces {
         self.0[to.0].ends[to.1].joint = Some((site(arc.before, 0), from.0, from.1));
     }
 
-    /// The arcs from an end, if it is open and still is that of its draft.
-    fn links<'a>(&self, (number, side): Side, drafts: &'a [Draft]) -> &'a [Arc] {
+    /// The draft of an end, if that is open and still is the draft's own.
+    fn ending<'a>(&self, (number, side): Side, drafts: &'a [Draft]) -> Option<&'a Draft> {
         let (draft, end) = (&drafts[self.0[number].draft], self.0[number].ends[side]);
         let is_outer = draft.members[end.member].entry.to.read() == draft.inward(side).read();
-        if is_outer && end.joint.is_none() && !draft.is_circular { &draft.links[side] } else { &[] }
+        (is_outer && end.joint.is_none() && !draft.is_circular).then_some(draft)
+    }
+
+    /// The arcs from such an end.
+    fn links<'a>(&self, end: Side, drafts: &'a [Draft]) -> &'a [Arc] {
+        self.ending(end, drafts).map_or(&[], |draft| &draft.links[end.1])
     }
 
     /// Joins the ends that the graph links, where all of its other ways have been purged. A repeat that others hold has not been.
@@ -205,8 +210,14 @@ impl Pieces {
                 (next, left_at) = (joint.map(|it| (it.1, it.2)), joint.map(|it| (it.0, 1 - side)));
             }
             let is_circular = drafts[self.0[first.0].draft].is_circular;
-            let links = [first, last].map(|end| self.links(end, drafts).to_vec());
-            joined.extend((!members.is_empty()).then_some(Draft { members, is_circular, links, ..Draft::default() }));
+            let overlapped =
+                [first, last].map(|end| self.ending(end, drafts).map_or(Vec::new(), |it| it.overlapped[end.1].clone()));
+            joined.extend((!members.is_empty()).then_some(Draft {
+                members,
+                is_circular,
+                overlapped,
+                ..Draft::default()
+            }));
         }
         joined
     }

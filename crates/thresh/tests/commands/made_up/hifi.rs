@@ -182,6 +182,30 @@ fn both_alleles_of_each_lone_variant_are_written() {
 }
 
 #[test]
+fn both_alleles_are_written_where_a_variant_moves_a_cut() {
+    let mut sample = Sample::new(13);
+    let flanks = [(); 400].map(|()| sample.random(700));
+    let [one, other] = ["GAACT", "GACCT"].map(|allele| flanks.join(allele));
+    sample.assemble_hifi(&[(&one, 25), (&other, 25)], &[], "");
+    let written = both_strands(&sample.written()).join("N");
+    for (two, allele) in flanks[20..380].windows(2).flat_map(|two| ["GAACT", "GACCT"].map(|allele| (two, allele))) {
+        let letters = [&two[0][680..], allele, &two[1][..20]].concat();
+        assert!(written.contains(&letters), "{letters}");
+    }
+}
+
+#[test]
+fn the_graph_links_all_flanks_of_a_repeat_of_three_copies() {
+    let mut sample = Sample::new(14);
+    let repeat = sample.random(40_000);
+    let chromosomes = [(); 3].map(|()| [sample.random(100_000), repeat.clone(), sample.random(100_000)].concat());
+    sample.assemble_hifi(&chromosomes.each_ref().map(|it| (&it[..], 25)), &[], "--gfa");
+    let graph = sample.sandbox.read("out/graph.gfa");
+    let links = Vec::from_iter(graph.lines().filter(|it| it.starts_with('L')));
+    assert!(links.len() == 6 && links.iter().all(|it| it.contains("7_1\t")), "{links:?}");
+}
+
+#[test]
 fn the_graph_links_the_contigs_at_a_long_repeat_and_closes_a_circle() {
     let mut sample = Sample::new(12);
     let (repeat, circle) = (sample.random(40_000), sample.random(30_000));
