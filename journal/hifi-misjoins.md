@@ -10,22 +10,22 @@ The guess had been one stray read at a dead end. But the blocks of that run show
 
 | `simulate --place-contigs` | Misjoins in the true pieces | In an assembly of 150 Mb |
 |---|---|---|
-| `e237d1ee` | 305 | 9 |
+| By landmarks alone | 305 | 9 |
 | A cut stays only if the bases fit the stray place better than the neighbour's continuation, and organelles are not placed | 0 | 0 |
 
 A landmark is one k-mer in a kilobase that no other *landmark* equals. The other copies of a repeat have that k-mer too. Among 30 copies, one has five more landmarks than the true one by chance, and that bought a cut.
-Of the 363, the control has the same stray place for 290. The other 73 include the mitochondrion, which was placed on its insertions in the chromosomes, and cuts that the control would have had with other ends. The contigs were not kept, so those could not be judged again.
+Of the 363, the control has the same stray place for 290. The other 73 include the mitochondrion, which was placed on its insertions in the chromosomes, and, by their look, more cuts by chance. The contigs were not kept, so those could not be judged again.
 
 The judge does not see a change of place within an array, whose k-mers are no landmarks.
 
 ## The real ones
 
 To trace them, the reads were cut as they were simulated, and the rules ran on their tokens with each read's true place. That needs 0.5 kB a read. A misjoin is then two neighbours in a draft that do not overlap in the genome.
-This counts more than is wrong, since a read of an equal copy spells the right bases.
+That program was not kept. It counts more than is wrong, since a read of an equal copy spells the right bases.
 
 | Sample | Misjoins with 300 kb on both sides, before | After | Within 30 kb of the end of a long contig | In contigs of under 100 kb |
 |---|---|---|---|---|
-| 900 Mb at 25x, with families as deep as those of 16 Gb | 1 | 0 | 7 | 55, nearly all in ribosomal DNA |
+| 900 Mb at 25x, with as many copies for each family as at 16 Gb, on average | 1 | 0 | 7 | 55, nearly all in ribosomal DNA |
 | 120 Mb at 25x with 360 duplications that are under 0.1% apart, 70% of them tandem | 1 | 0 | 3 | 5 |
 | 240 Mb of the same at 16x | 3 | 1 | 20 | 29 |
 
@@ -62,7 +62,7 @@ Six random diploids of 4 Mb had 786 SNPs, at 18x for each haplotype. The losses 
 
 In that table, a second spelling needed a quarter as many reads as the consensus. That wrote an error of 15% of the reads as an alternate, so it is a third again, which loses one more.
 
-The line was chosen on those seeds. **Six fresh ones lose 6 of 786, where `e237d1ee` loses 19.** Each of the six is in at most nine reads.
+The line was chosen on those seeds. **Six fresh ones lose 6 of 786, where the rules before lose 19.** Each of the six is in at most nine reads.
 On a fresh `cereal` of 150 Mb, the alternates grew from 10% to 13% with the quarter. The contigs kept their auNGA, and had 1.1 cuts a Mb for 1.0.
 
 ## Links
@@ -72,7 +72,7 @@ It is linked to the contig that has one of those among its outermost three. Thre
 
 ## Time: what stands in the way of a hundredth
 
-On an inbred genome with few repeats, thresh takes 1/70 to 1/84 of hifiasm's processor time, so 16% to 30% must go. No change was made, and hifiasm was not run again. These are the seconds of 6 Mb of random sequence at 25x, with `e237d1ee`'s rules.
+On an inbred genome with few repeats, thresh takes 1/70 to 1/84 of hifiasm's processor time, so 16% to 30% must go. No change was made, and hifiasm was not run again. These are the seconds of 6 Mb of random sequence at 25x, before these rules.
 
 | Ingest | Cut | Correct | Again | Overlap | Layout | Consensus |
 |---|---|---|---|---|---|---|
