@@ -118,7 +118,8 @@ impl FileReader<'_> {
         let inflating = self.config.workload(0).inflating_threads(self.config.memory);
         let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
         let report = |time| self.reporter.note_time_to_read_again(time);
-        let unfinished = Unfinished::new(self.scheduler, &report);
+        let processor_time = || self.scheduler.processor_time();
+        let unfinished = Unfinished::new(&processor_time, &report);
         team.map(wholes, |source| {
             let stop = |error| self.interrupt(source, error, 0..u64::MAX);
             if is_relieved.load(Relaxed) {

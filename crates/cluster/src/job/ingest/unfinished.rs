@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_exchange::Scheduler;
 use tokio::time::Instant;
 
 /// The files that one member has begun and not finished. A file is given by its source's index.
 pub(super) struct Unfinished<'a> {
-    scheduler: &'a dyn Scheduler,
+    processor_time: &'a (dyn Fn() -> Duration + Sync),
     /// Is told how long the slowest of them would take to get as far again.
     report: &'a (dyn Fn(Duration) + Sync),
     times: Mutex<BTreeMap<usize, Duration>>,
@@ -27,12 +26,12 @@ pub(super) struct Begun<'a> {
 }
 
 impl<'a> Unfinished<'a> {
-    pub fn new(scheduler: &'a dyn Scheduler, report: &'a (dyn Fn(Duration) + Sync)) -> Self {
-        Self { scheduler, report, times: Mutex::default() }
+    pub fn new(processor_time: &'a (dyn Fn() -> Duration + Sync), report: &'a (dyn Fn(Duration) + Sync)) -> Self {
+        Self { processor_time, report, times: Mutex::default() }
     }
 
     pub fn begin(&self, source: usize, threads: usize) -> Begun<'_> {
-        let (began, processor_time_before) = (Instant::now(), self.scheduler.processor_time());
+        let (began, processor_time_before) = (Instant::now(), (self.processor_time)());
         Begun { files: self, source, threads: threads as u32, began, processor_time_before, saving: Mutex::default() }
     }
 
@@ -50,7 +49,7 @@ impl Begun<'_> {
         let (start, saved) = (Instant::now(), save());
         let mut saving = self.saving.lock();
         *saving += start.elapsed();
-        let computed = self.files.scheduler.processor_time().saturating_sub(self.processor_time_before);
+        let computed = (self.files.processor_time)().saturating_sub(self.processor_time_before);
         self.files.set(self.source, self.began.elapsed().saturating_sub(*saving / self.threads).min(computed));
         saved
     }
@@ -59,5 +58,37 @@ impl Begun<'_> {
 impl Drop for Begun<'_> {
     fn drop(&mut self) {
         self.files.set(self.source, Duration::ZERO);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_computing_for_the_slowest_unfinished_file_counts() {
+        let (computed, reported) = (Mutex::new(Duration::ZERO), Mutex::new(0));
+        let pass = |seconds, cores| {
+            *computed.lock() += Duration::from_secs(seconds * cores);
+            tokio::time::advance(Duration::from_secs(seconds)).now_or_never();
+        };
+        let (processor_time, report) = (|| *computed.lock(), |time: Duration| *reported.lock() = time.as_secs());
+        let files = Unfinished::new(&processor_time, &report);
+        let first = files.begin(0, 1);
+        pass(10, 4);
+        first.saving(|| pass(100, 4));
+        assert_eq!(*reported.lock(), 10);
+
+        let second = files.begin(1, 1);
+        pass(3, 1);
+        pass(100, 0);
+        second.saving(|| ());
+        assert_eq!(*reported.lock(), 10);
+        drop(first);
+        assert_eq!(*reported.lock(), 3);
+        drop(second);
+        assert_eq!(*reported.lock(), 0);
     }
 }
