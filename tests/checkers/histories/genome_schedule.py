@@ -144,7 +144,12 @@ class GenomeSchedule(Schedule):
 
     def bide(self, is_brief: bool) -> None:
         """Most objects are replaced while they are being read."""
-        self.await_phase(["ingest"] if self.new_files and self.rng.random() < 0.6 else self.draw_aim())
+        if self.new_files and self.rng.random() < 0.6:
+            file, sent = self.files[self.plan["replaces"]][0], self.world.server.sent
+            aim = sent[file.name] + self.rng.uniform(0.2, 0.8) * file.stat().st_size
+            self.until(lambda: sent[file.name] > aim or self.is_done(), 15, 0.002)
+        else:
+            self.await_phase(self.draw_aim())
 
     def draw_aim(self) -> list[str]:
         """A phase of this job, and all that follow it."""

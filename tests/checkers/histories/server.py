@@ -14,6 +14,7 @@ from world import shell, spawn
 
 ADDRESS, SECRET = "10.7.255.1", "never-shown"
 URL = f"http://{ADDRESS}"
+CHUNK = 64 << 10
 MISDEEDS = ["503", "429", "reset", "cut", "stall"]
 
 
@@ -47,11 +48,12 @@ class Handler(BaseHTTPRequestHandler):
         elif way == "signed" and SECRET not in query or way == "bucket" and "Authorization" not in self.headers:
             self.answer(403, {})
         elif file := server.objects.get(name):
-            self.send_range(file, misdeed)
+            self.send_range(name, file, misdeed)
         else:
             self.answer(404, {})
 
-    def send_range(self, file: Path, misdeed: object) -> None:
+    def send_range(self, name: str, file: Path, misdeed: object) -> None:
+        """A reply breaks off if its object is replaced or deleted."""
         size, (first, last) = file.stat().st_size, map(int, re.findall(r"\d+", self.headers["Range"]))
         if first >= size:
             return self.answer(416, {"Content-Range": f"bytes */{size}"})
@@ -60,15 +62,17 @@ class Handler(BaseHTTPRequestHandler):
         self.answer(206, facts)
         with open(file, "rb") as opened:
             opened.seek(first)
-            body, at = opened.read(count), self.server.rng.randrange(count)
-        self.wfile.write(body[:at])
-        if misdeed == "cut":
-            self.close_connection = True
-            return None
-        time.sleep(0.1 * (misdeed == "stall"))
-        while self.server.outage == "stall":
-            time.sleep(0.05)
-        self.wfile.write(body[at:])
+            body, spoilt = opened.read(count), self.server.rng.randrange(0, count, CHUNK)
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CHUNK)
+        for at in range(0, count, CHUNK):
+            if misdeed == "cut" and at == spoilt or self.server.objects.get(name) != file:
+                self.wfile.write(body[at : at + (min(CHUNK, count - at) // 2)])
+                self.close_connection = True
+                break
+            time.sleep(0.1 * (misdeed == "stall" and at == spoilt))
+            while self.server.outage == "stall":
+                time.sleep(0.05)
+            self.server.sent[name] += self.wfile.write(body[at : at + CHUNK])
         return None
 
 
@@ -83,6 +87,7 @@ class Server(ThreadingHTTPServer):
         self.flakiness, self.rng, self.outage = flakiness, random.Random(seed), ""
         self.objects: dict[str, Path] = {}
         self.replies: collections.Counter[str] = collections.Counter()
+        self.sent: collections.Counter[str] = collections.Counter()
         spawn(self.serve_forever)
 
     def server_bind(self) -> None:
