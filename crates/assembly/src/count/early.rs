@@ -147,14 +147,18 @@ impl EarlyStart<'_> {
         let (spectra, _) = count_windows(team, &memo.windows(), centres / sampling.one_in())?;
         let own = found.into_iter().map(|(_, summary, lengths)| (Spectra::default(), summary, lengths));
         let own = own.fold((spectra, Summary::default(), ReadLengths::default()), add);
-        let (spectra, summary, lengths) = team.all_reduce(own, add)?;
-
-        let (occurrences, sampled_spectrum) = (&|k| scaled(summary.kmers(k)), &|k| extrapolate(spectra.at(k), scale));
-        let pairs = if self.options.single { 0 } else { lengths.pairs_to_use() };
-        // The reads, the pairs and their mates count only by their ratios.
-        let facts = ReadFacts { reads: summary.reads, pairs, mates: lengths.mates, occurrences, sampled_spectrum };
-        let k = Series::choose(self.options, &facts).first_round().k;
-        let sampler = PlanSampler::new(team, k, occurrences(k), summary.bases, so_far.batches);
+        // Only one member chooses, since all would otherwise wait until the late ones had done so beside their reading.
+        let choose = |(spectra, summary, lengths): Totals| {
+            let (occurrences, sampled_spectrum) =
+                (&|k| scaled(summary.kmers(k)), &|k| extrapolate(spectra.at(k), scale));
+            let pairs = if self.options.single { 0 } else { lengths.pairs_to_use() };
+            // The reads, the pairs and their mates count only by their ratios.
+            let facts = ReadFacts { reads: summary.reads, pairs, mates: lengths.mates, occurrences, sampled_spectrum };
+            let k = Series::choose(self.options, &facts).first_round().k;
+            (k, occurrences(k), summary.bases)
+        };
+        let (k, kmers, bases) = team.reduce_and_finish(own, add, choose)?;
+        let sampler = PlanSampler::new(team, k, kmers, bases, so_far.batches);
         let chosen = Vec::from_iter((0..batches).step_by(sampler.batch_stride));
         let add =
             |sample: &mut _, index: usize| Ok(self.trimmed(chosen[index]).map(|it| sampler.add(sample, &it.0))?);
