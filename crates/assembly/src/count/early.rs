@@ -11,8 +11,8 @@
 //! A job that [regroups](crate::regroup) its reads begins with that instead, which needs no guess. Only the same team goes on with it.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
@@ -22,6 +22,8 @@ use thresh_reads::{Batch, Summary};
 use thresh_rules::library::{GivenAs, ReadLengths};
 use thresh_rules::{Options, ReadFacts, Sampling, Series};
 use thresh_table::{Bins, Counter, Cutter, Origin, Plan, Routes, Spectra};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use super::extrapolation::extrapolate;
 use super::inbox::Inbox;
@@ -41,9 +43,9 @@ const HAS_READ: u64 = u64::MAX;
 /// A member stops once it has received so many times what it has sent, and so many bytes more. It is then slower than most, and needs
 /// its processors to receive. Others can scatter its batches later. Its presence would not tell, since that falls on every busy host.
 const MOST_LAG: (u64, u64) = (2, 32 << 20);
-/// A team that can count beside its waves scatters at most this part of its batches early. More would slow the late readers, leave nothing
-/// to count beside, and take the memory that the piles would have used first. See `journal/known-waits.md`.
-const MOST_BEFORE_WAVES: f64 = 0.45;
+/// A team that can count beside its waves pauses after this part of its batches. More slows the late readers, leaves nothing to count beside,
+/// and takes the memory that the piles would have used first, so it pays only if they are very late. See `journal/what-is-left-of-the-tail.md`.
+const PART_BEFORE_PAUSE: f64 = 0.45;
 
 /// What a member needs to begin early. The whole team must call each method.
 pub struct EarlyStart<'a> {
@@ -59,7 +61,7 @@ pub struct EarlyStart<'a> {
     pub read_back: &'a (dyn Fn(usize) -> io::Result<(Batch, GivenAs)> + Sync),
     /// The number of the members that are still reading, and whether this is one of them.
     pub late: (usize, bool),
-    /// Waits until this member has read all of its batches, and gives their number.
+    /// Waits until this member has read all of its batches, and gives their number. A late one waits for their copies too.
     pub finish_reading: &'a (dyn Fn() -> Result<usize> + Sync),
 }
 
@@ -105,7 +107,7 @@ impl Sink for Scatter {
 struct Arrivals<S> {
     sink: Arc<S>,
     /// The late members that have yet to finish reading.
-    still_reading: AtomicUsize,
+    still_reading: watch::Sender<usize>,
 }
 
 impl<S: Sink> Sink for Arrivals<S> {
@@ -113,7 +115,7 @@ impl<S: Sink> Sink for Arrivals<S> {
         if tag != HAS_READ {
             return self.sink.accept(from, tag, message);
         }
-        self.still_reading.fetch_sub(1, Relaxed);
+        self.still_reading.send_modify(|it| *it = it.saturating_sub(1));
         Ok(())
     }
 }
@@ -193,10 +195,10 @@ impl EarlyStart<'_> {
         });
         let scatter = Arc::new(Scatter { bins: bins.collect(), plan: Arc::new(plan), traffic: (0, 0) });
         let (Scatter { plan, bins, .. }, before) = (&*scatter, team.gauges().sent());
-        let most = if are_of_use(team) { MOST_BEFORE_WAVES } else { 1.0 };
+        let at_once = if are_of_use(team) { PART_BEFORE_PAUSE } else { 1.0 };
         let sent = with_width!(plan.k(), W => {
             let tools = || (Cutter::new(plan), Counter::<W>::new(plan), Vec::new(), Vec::new());
-            self.send_while_others_read(&scatter, most, tools, |(cutter, counter, spans, clipped), batch, post| {
+            self.send_while_others_read(&scatter, at_once, tools, |(cutter, counter, spans, clipped), batch, post| {
                 let whole = batch.stretches(spans);
                 for quarters in runs_of(0, whole, plan.k()) {
                     let part = stretches_in(whole, &quarters, plan.k(), clipped);
@@ -216,16 +218,16 @@ impl EarlyStart<'_> {
     }
 
     /// Sends this member's batches, as soon as it has read them all, until the late members have finished too. That is one step.
-    /// `most` is the greatest fraction of them to send.
+    /// After the fraction `at_once` of them, it pauses for as long as those have taken.
     fn send_while_others_read<T: Send>(
         &self,
         sink: &Arc<impl Sink + 'static>,
-        most: f64,
+        at_once: f64,
         tools: impl Fn() -> T + Sync,
         send: impl Fn(&mut T, &Batch, &Post) -> Result<()> + Sync,
     ) -> Result<Vec<usize>> {
         let (team, (late, is_late), sent) = (self.team, self.late, Mutex::new(Vec::new()));
-        let arrivals = Arc::new(Arrivals { sink: sink.clone(), still_reading: late.into() });
+        let arrivals = Arc::new(Arrivals { sink: sink.clone(), still_reading: watch::Sender::new(late) });
         let (gauges, before) = (team.gauges(), (team.gauges().received(), team.gauges().sent().1));
         let lags = || gauges.received() - before.0 > MOST_LAG.0 * (gauges.sent().1 - before.1) + MOST_LAG.1;
         team.exchange_into(arrivals.clone(), |post| {
@@ -234,14 +236,27 @@ impl EarlyStart<'_> {
                 (0..team.size()).try_for_each(|rank| post.send(rank, HAS_READ, &[]))?;
                 post.flush();
             }
-            team.for_each((batches as f64 * most).ceil() as usize, tools, |tools, index| {
-                if arrivals.still_reading.load(Relaxed) == 0 || lags() {
-                    return Ok(());
+            let send_all = |places: Range<usize>| {
+                team.for_each(places.len(), &tools, |tools, index| {
+                    if *arrivals.still_reading.borrow() == 0 || lags() {
+                        return Ok(());
+                    }
+                    send(tools, &self.trimmed(places.start + index)?.0, post)?;
+                    sent.lock().push(places.start + index);
+                    Ok(())
+                })
+            };
+            let (began, first) = (Instant::now(), (batches as f64 * at_once).ceil() as usize);
+            send_all(0..first)?;
+            if first < batches {
+                let mut still_reading = arrivals.still_reading.subscribe();
+                let pause = async { timeout(began.elapsed(), still_reading.wait_for(|&it| it == 0)).await.is_err() };
+                if team.wait(pause)? {
+                    tracing::debug!("the early scatter goes on after its pause");
+                    send_all(first..batches)?;
                 }
-                send(tools, &self.trimmed(index)?.0, post)?;
-                sent.lock().push(index);
-                Ok(())
-            })
+            }
+            Ok(())
         })?;
         Ok(sent.into_inner())
     }

@@ -24,6 +24,7 @@ pub const HEAD_STARTS: &str = "rounds that went on from an early scatter";
 pub const LATER_HEAD_STARTS: &str = "rounds that went on from the early scatter of an earlier team";
 pub const SCATTERS_IN_WAVES: &str = "scatters in waves";
 pub const TAKEOVERS: &str = "readers whose files were taken over";
+pub const HEAD_STARTS_PAST_A_PAUSE: &str = "members that go on with an early scatter after its pause";
 pub const WRONG_GUESSES: &str = "early scatters at another k";
 const VERDICT_MARK: &str = "verdict: ";
 /// Real seconds, after which a child is taken to be deadlocked. A seed takes a thousandth of that.
@@ -64,6 +65,8 @@ pub enum Run {
     Regrouped,
     /// Like `LateReaders`, but the others begin to regroup the reads.
     RegroupedEarly,
+    /// Like `LateReaders`, but with several threads for each node, so that the early scatter pauses and waves follow it.
+    EarlyBeforeWaves,
     /// Like `Paired`, but crews of several nodes finish what one would, and the faults aim at that.
     Crews,
     /// Like `Random`, but the job evaluates assemblies.
@@ -252,9 +255,12 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         workload.first_closing = std::time::Duration::from_secs(50);
         schedule = schedule::draw_losses_of_copies();
     }
-    if let Run::LateReaders | Run::RegroupedEarly = how {
+    if let Run::LateReaders | Run::RegroupedEarly | Run::EarlyBeforeWaves = how {
         workload.outs().iter().for_each(|out| std::fs::remove_dir(out).unwrap());
-        workload = Workload::with_late_readers();
+        workload = match how {
+            Run::EarlyBeforeWaves => Workload::with_late_readers_and_threads(),
+            _ => Workload::with_late_readers(),
+        };
         workload.spec.regroups = matches!(how, Run::RegroupedEarly);
         schedule::add_partial_faults(&mut schedule);
         schedule::delay_in_ingest(&mut schedule);
@@ -279,10 +285,10 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         judge.count(CHECKSUM_OF_DRAWS, crc32fast::hash(&drawn) as usize);
     }
     log_if_asked(&judge);
-    if let Run::LateReaders | Run::RegroupedEarly | Run::Waves = how {
+    if let Run::LateReaders | Run::RegroupedEarly | Run::EarlyBeforeWaves | Run::Waves = how {
         count_from_log(&judge);
     }
-    if let Run::LateReaders | Run::RegroupedEarly = how {
+    if let Run::LateReaders | Run::RegroupedEarly | Run::EarlyBeforeWaves = how {
         let (late, millis) = (fastrand::usize(..judge.workload.nodes()), entropy::pick(&[5, 15, 40]));
         judge.disk(late).set_ailment(Some(Ailment::Slow(millis)));
         judge.note_struck(vec![late]);
@@ -338,6 +344,7 @@ fn count_from_log(judge: &Arc<Judge>) {
             let line = format!("{event:?}");
             self.0.count(HEAD_STARTS, usize::from(line.contains("batches were sent") && !line.contains(" 0 of ")));
             self.0.count(LATER_HEAD_STARTS, usize::from(line.contains("by an earlier team")));
+            self.0.count(HEAD_STARTS_PAST_A_PAUSE, usize::from(line.contains("goes on after its pause")));
             self.0.count(SCATTERS_IN_WAVES, usize::from(line.contains("the scatter is in waves")));
             self.0.count(TAKEOVERS, usize::from(line.contains("take over its files")));
             self.0.count(WRONG_GUESSES, usize::from(line.contains("are not those that are counted")));

@@ -70,16 +70,17 @@ pub fn give_pairs(workload: &mut Workload, pairs: Vec<Pair>, scale: u64) {
     (workload.inputs, workload.reads) = (inputs, pairs.concat());
 }
 
-/// Gives each node a compressed lane of its own. One is half as large again as the others, so that its reader is mostly late.
-pub fn give_each_node_a_lane(workload: &mut Workload) {
-    let (pairs, nodes, are_paired) = (draw_pairs(), workload.nodes(), !one_in(4));
+/// Gives each node a lane of its own. One is half as large again as the others, so that its reader is mostly late. Plain lanes
+/// have single reads, since plain mates are read in slices.
+pub fn give_each_node_a_lane(workload: &mut Workload, are_compressed: bool) {
+    let (pairs, nodes, are_paired) = (draw_pairs(), workload.nodes(), !one_in(4) && are_compressed);
     let only_files = JobSpec { peers: workload.spec.peers[..1].to_vec(), ..workload.spec.clone() };
     let (each, first) = (2 * pairs.len() / (2 * nodes + 1), fastrand::usize(..nodes));
     let lane = |number: usize| {
         let share = &pairs[number * each..if number + 1 < nodes { (number + 1) * each } else { pairs.len() }];
         Input {
             named_by: Some((first + number) % nodes),
-            ..lane_of(number, share, are_paired, &only_files, (true, 300))
+            ..lane_of(number, share, are_paired, &only_files, (are_compressed, 300))
         }
     };
     let batch =

@@ -143,6 +143,15 @@ fn seeds_that_begin_during_the_reading_keep_every_promise() {
 }
 
 #[test]
+fn seeds_that_pause_their_early_scatter_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..40);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::EarlyBeforeWaves);
+    for what in [campaign::HEAD_STARTS, campaign::HEAD_STARTS_PAST_A_PAUSE, "faults in phase ingest"] {
+        assert!(seeds.clone().count() < 40 || tally.get(what).is_some_and(|&times| times > 0), "no {what}");
+    }
+}
+
+#[test]
 fn seeds_with_pairs_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..150);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::Paired);

@@ -94,11 +94,20 @@ impl Workload {
         if one_in(4) {
             workload.share_file();
         } else {
-            crate::lanes::give_each_node_a_lane(&mut workload);
+            crate::lanes::give_each_node_a_lane(&mut workload, true);
             let are_shared = one_in(4);
             workload.inputs.iter_mut().for_each(|it| it.named_by = it.named_by.filter(|_| !are_shared));
         }
         workload.draw_threads();
+        workload
+    }
+
+    /// The same with several threads for each node, and so with plain files.
+    pub fn with_late_readers_and_threads() -> Self {
+        let mut workload = Self::streamed(&Vec::from_iter(0..fastrand::usize(5..=10)));
+        (workload.spec.own_inputs, workload.memory, workload.threads) = (true, 1 << 30, pick(&[2, 3]));
+        workload.send_budget = pick(&[4 << 10, 1 << 20]);
+        crate::lanes::give_each_node_a_lane(&mut workload, false);
         workload
     }
 

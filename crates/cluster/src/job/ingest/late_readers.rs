@@ -76,11 +76,11 @@ impl Ingest<'_> {
     /// Runs this member's own tasks, and waits for their copies. The whole team must call this.
     pub(super) fn read_own(&self, reader: FileReader, assignment: &Assignment) -> Result<Aftermath> {
         let (team, config, began, end) = (&*self.member.team, self.config, Instant::now(), SetOnce::new());
-        let (mut relieved, is_relieved) = (Vec::new(), AtomicBool::new(false));
+        let (mut relieved, is_relieved, copied) = (Vec::new(), AtomicBool::new(false), SetOnce::new());
         let read = || {
             reader.read_alone(&assignment.tasks[team.rank()], &is_relieved)?;
             end.set(Instant::now()).expect("it ends once");
-            reader.finish()
+            reader.finish().map(|()| copied.set(Instant::now()).expect("it ends once"))
         };
         if !self.is_worth_meeting(&reader, assignment) {
             return read().map(|()| Aftermath::default());
@@ -104,7 +104,9 @@ impl Ingest<'_> {
                 Ok((self.store.get_version(version)?, given_as))
             };
             let (options, tails, own) = (&config.spec.options, (reader.tails, config.memory), standings[team.rank()]);
-            let finish_reading = &|| team.wait_for_self(end.wait()).map(|_| reader.own_batches.0.lock().len());
+            // A late reader's queue of copies can take it longer than the rest of its files.
+            let awaited = if own.is_done { &end } else { &copied };
+            let finish_reading = &|| team.wait_for_self(awaited.wait()).map(|_| reader.own_batches.0.lock().len());
             let (group_shards, late) = (config.spec.group_shards, (late, !own.is_done));
             let early = EarlyStart { team, options, group_shards, tails, read_back, late, finish_reading };
             if config.spec.regroups {
