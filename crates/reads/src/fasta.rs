@@ -140,7 +140,7 @@ pub(crate) fn for_each_batch_of<E: From<InputError>>(
             (name, start, repeated, letters) = (begun, count - last.len() as u64, last.len(), last);
             labels = Labels { start, repeated, ..labels };
         }
-        while parser.fasta_letters(&mut letters).map_err(in_file)? {
+        while parser.many_fasta_letters(&mut letters).map_err(in_file)? {
             while letters.len() > repeated + room {
                 let end = repeated + room;
                 push(&mut builder, &mut labels, &letters[..end]);
@@ -174,6 +174,39 @@ mod tests {
     use std::io::Write;
 
     use super::*;
+
+    #[test]
+    fn many_lines_at_once_give_the_letters_and_the_errors_of_single_ones() {
+        let (mut rng, file) = (fastrand::Rng::with_seed(2), tempfile::NamedTempFile::new().unwrap());
+        let mut sound = 0;
+        for _ in 0..400 {
+            let (width, mut text) = (rng.usize(1..90), b">first\n".to_vec());
+            for _ in 0..rng.usize(..300) {
+                text.extend((0..width).map(|_| *rng.choice(b"ACGTacgtN").unwrap()).chain(*b"\n"));
+            }
+            for _ in 0..rng.usize(..4) {
+                let at = rng.usize(1..text.len());
+                text[at] = *rng.choice(b"\n\n\n>-*A \r\0!").unwrap();
+            }
+            std::fs::write(&file, &text).unwrap();
+            let read = |at_once: bool| -> Result<Vec<Vec<u8>>, Cause> {
+                let (text, mut buffer) = (Decompressed::new(crate::open_from_start(file.path())?)?, vec![0; 10_000]);
+                let (mut parser, mut records) = (Parser::from_start(Window::new(text, 0, &mut buffer))?, Vec::new());
+                while !parser.is_at_end()? {
+                    parser.begin_record()?;
+                    let mut own = Vec::new();
+                    while if at_once { parser.many_fasta_letters(&mut own)? } else { parser.fasta_letters(&mut own)? } {
+                    }
+                    records.push(own);
+                }
+                Ok(records)
+            };
+            let [many, single] = [true, false].map(|it| read(it).map_err(|cause| cause.in_file("").to_string()));
+            assert_eq!(many, single);
+            sound += usize::from(many.is_ok());
+        }
+        assert!((150..350).contains(&sound), "{sound}");
+    }
 
     #[test]
     fn several_threads_give_the_batches_of_one_and_see_damage() {

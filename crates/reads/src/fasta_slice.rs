@@ -64,7 +64,7 @@ impl FastaSlice {
             }
             parser.begin_record()?;
             let mut begun = Begun { name: String::from_utf8_lossy(parser.name()).into_owned(), ..Begun::default() };
-            while parser.fasta_letters(&mut piece)? {
+            while parser.many_fasta_letters(&mut piece)? {
                 begun.extend(piece.len() as u64, &piece);
                 piece.clear();
                 if std::mem::replace(&mut steps, parser.offset() / STEP_BYTES) != steps && !goes_on() {
