@@ -137,17 +137,19 @@ impl Layout<'_> {
         good.max_by_key(|it| it.0.0).map(|it| it.1)
     }
 
-    /// The middle one of the most targets that lie close together, in the block's own scaffold or in a longer one.
+    /// The middle one of the most targets that lie close together, in the block's own scaffold or in a longer one. With few contacts it
+    /// stays in its own, since only a join is weighed against its rivals, and centromeres can touch as often as neighbours do.
     fn densest(&self, block: &Block, window: Window) -> Option<Target> {
         let len_of = |scaffold: u32| self.scaffolds[scaffold as usize].len();
         let reach = window.width.min(13 * self.nearest() as i64 + 2 * block.len());
+        let may_leave = self.setting.depth.is_ample();
         let (targets, mut end, mut most) = (block.targets, 0, (0, 0));
         for (start, first) in targets.iter().enumerate() {
             while targets.get(end).is_some_and(|it| it.scaffold == first.scaffold && it.place < first.place + reach) {
                 end += 1;
             }
             if end - start >= most.0
-                && (first.scaffold == block.scaffold || len_of(first.scaffold) > len_of(block.scaffold))
+                && (first.scaffold == block.scaffold || may_leave && len_of(first.scaffold) > len_of(block.scaffold))
             {
                 most = (end - start, (start + end) / 2);
             }
