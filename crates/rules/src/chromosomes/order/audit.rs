@@ -110,7 +110,7 @@ impl Layout<'_> {
                 return;
             }
             let background = self.background();
-            let audit = Audit { territories: self.territories(least_len, decay, background.mean), draft, background };
+            let audit = Audit { territories: self.territories(least_len, decay, &background), draft, background };
             self.join_all(Pass { window, decay, least_len, typical_len, audit: Some(&audit) }, 0.0);
         }
     }

@@ -2,16 +2,18 @@
 //!
 //! Each chromosome has a territory in the nucleus. So two long stretches of one touch all over, even across an array or a gap, and
 //! more often than those of two. That can only speak for a join: in some libraries, distant stretches touch no more than by chance.
+//! Two of one compartment touch all over too, which their [background](super::background) shows.
 
 use std::collections::BTreeMap;
 
+use super::background::Background;
 use super::layout::Layout;
 use crate::chromosomes::decay::Decay;
 
 /// Two groups are of one chromosome if their contacts exceed the background by this share of what they would without a gap.
 const LEAST_SHARE: f64 = 0.4;
 /// Those must also be so many times the background, even if they were so many standard deviations fewer.
-const OVER_BACKGROUND: f64 = 2.0;
+const OVER_BACKGROUND: f64 = 2.5;
 const DEVIATIONS: f64 = 3.0;
 /// A stretch touches all others that are as far from their centromeres. So its background is at least the rate of the partner with this rank.
 const RIVAL_RANK: usize = 4;
@@ -33,8 +35,8 @@ struct Groups {
     lens: Vec<i64>,
     /// One of two must be longer than this, to be merged.
     long: i64,
-    /// The contacts between two, of which the lesser comes first.
-    contacts: BTreeMap<[usize; 2], u32>,
+    /// The contacts between two, of which the lesser comes first, and those that they would have if they were of two chromosomes.
+    contacts: BTreeMap<[usize; 2], (u32, f64)>,
 }
 
 impl Groups {
@@ -45,7 +47,7 @@ impl Groups {
     /// The rate of the contacts of each with other chromosomes, which is at least the usual one.
     fn backgrounds(&self, usual: f64) -> Vec<f64> {
         let mut highest = vec![[usual; RIVAL_RANK]; self.lens.len()];
-        for (&groups, &count) in &self.contacts {
+        for (&groups, &(count, _)) in &self.contacts {
             let rate = (f64::from(count) - f64::from(count).sqrt()) / self.area(groups);
             for group in groups {
                 highest[group][0] = rate.max(highest[group][0]);
@@ -59,8 +61,8 @@ impl Groups {
     fn merge(&mut self, decay: &Decay, background: f64) -> Option<Vec<usize>> {
         let backgrounds = self.backgrounds(background);
         let mut best = Vec::from_iter((0..self.lens.len()).map(|own| (LEAST_SHARE, own)));
-        for (&groups @ [one, other], &count) in &self.contacts {
-            let by_chance = backgrounds[one].min(backgrounds[other]) * self.area(groups);
+        for (&groups @ [one, other], &(count, if_apart)) in &self.contacts {
+            let by_chance = if_apart.max(backgrounds[one].min(backgrounds[other]) * self.area(groups));
             let least = f64::from(count) - DEVIATIONS * f64::from(count).sqrt();
             if least > OVER_BACKGROUND * by_chance && self.lens[one].max(self.lens[other]) > self.long {
                 let excess = decay.contacts_across(groups.map(|it| self.lens[it])) - by_chance;
@@ -74,10 +76,11 @@ impl Groups {
         let names = Vec::from_iter((0..best.len()).map(name));
         let merged = Vec::from_iter((0..names.len()).filter(|&own| names[own] != own));
         merged.iter().for_each(|&own| self.lens[names[own]] += self.lens[own]);
-        for (groups, count) in std::mem::take(&mut self.contacts) {
+        for (groups, (count, if_apart)) in std::mem::take(&mut self.contacts) {
             let [one, other] = groups.map(|it| names[it]);
             if one != other {
-                *self.contacts.entry([one.min(other), one.max(other)]).or_default() += count;
+                let sums = self.contacts.entry([one.min(other), one.max(other)]).or_default();
+                *sums = (sums.0 + count, sums.1 + if_apart);
             }
         }
         (!merged.is_empty()).then_some(names)
@@ -85,20 +88,26 @@ impl Groups {
 }
 
 impl Layout<'_> {
-    /// Each scaffold below the least length stays a group of its own. It takes the usual rate of contacts between chromosomes.
-    pub(super) fn territories(&self, least_len: i64, decay: &Decay, background: f64) -> Territories {
+    /// Each scaffold below the least length stays a group of its own.
+    pub(super) fn territories(&self, least_len: i64, decay: &Decay, background: &Background) -> Territories {
         let (lens, mut contacts) = (Vec::from_iter(self.scaffolds.iter().map(|it| it.len())), BTreeMap::new());
         // The longest scaffolds of a region may be mere stretches, which have too few rivals there.
         let least_len = if self.has_most_of_genome() { least_len } else { i64::MAX };
-        for (own, &len) in lens.iter().enumerate().filter(|it| *it.1 >= least_len) {
-            let others = self.contacts_within(own, 0..len).map(|it| it.1.scaffold as usize);
+        let long = (0..lens.len()).filter(|&it| lens[it] >= least_len);
+        let reaches = BTreeMap::from_iter(long.map(|it| (it, background.reach(self, it, 0..lens[it]))));
+        for (&own, reach) in &reaches {
+            let if_apart =
+                |other: usize| background.rate(reach, &reaches[&other]) * lens[own] as f64 * lens[other] as f64;
+            let others = self.contacts_within(own, 0..lens[own]).map(|it| it.1.scaffold as usize);
             let mut others = Vec::from_iter(others.filter(|&other| other > own && lens[other] >= least_len));
             others.sort_unstable();
-            contacts.extend(others.chunk_by(usize::eq).map(|same| ([own, same[0]], same.len() as u32)));
+            contacts.extend(
+                others.chunk_by(usize::eq).map(|same| ([own, same[0]], (same.len() as u32, if_apart(same[0])))),
+            );
         }
         let mut of_parts = Vec::from_iter(self.spots.iter().map(|it| it.scaffold as usize));
         let mut groups = Groups { lens, contacts, long: self.n50() / LONG_PARTS };
-        while let Some(names) = groups.merge(decay, background) {
+        while let Some(names) = groups.merge(decay, background.mean) {
             of_parts.iter_mut().for_each(|it| *it = names[*it]);
         }
         Territories(of_parts)
