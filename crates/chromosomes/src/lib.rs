@@ -6,7 +6,7 @@
 //! | Step | What travels | To |
 //! |---|---|---|
 //! | `seeds` | The seeds of the contigs, and those of the reads or of the relative | The bucket of their key |
-//! | `hic::contacts` | Each hit, then each ligation, then both ends of each contact | Its pair, its duplicates, the homes |
+//! | `hic::contacts` | Each hit, then each ligation, then both ends of each contact | Its pair, its pixel, the homes |
 //! | `hic::pieces` | Each end of a contact, once it is stretched | The home of the other end |
 //! | `hic::regions` | Labels, then the contacts within each region, then a sample of those between scaffolds | The homes, the region, the first node |
 //! | `relative` | The seeds that both genomes have once | The homes |

@@ -1,4 +1,4 @@
-//! Places the pairs, drops the duplicates, and brings both ends of each contact to their homes.
+//! Places the pairs, keeps one in each pixel, and brings both ends of each contact to their homes.
 
 use std::collections::BTreeSet;
 
@@ -43,8 +43,8 @@ impl Contacts {
         let (libraries, ligations) = ligations(team, hits(team, contigs, libraries, ids)?, libraries, ids)?;
         let is_used = Vec::from_iter(libraries.iter().map(|it| it.verdict().is_ok()));
         let lists = team.map(ligations.non_empty(), |bucket| {
-            let (molecules, mut words) = (without_duplicates(&ligations, bucket, &is_used)?, Vec::new());
-            molecules.values().for_each(|ligation| ligation.sites().map(|it| it.0).write(&mut words));
+            let (pixels, mut words) = (one_in_each_pixel(&ligations, bucket, &is_used)?, Vec::new());
+            pixels.values().for_each(|ligation| ligation.sites().map(|it| it.0).write(&mut words));
             Ok(RecordList::new(words, team.pool())?)
         })?;
         Ok(Self { libraries, lists })
@@ -106,17 +106,17 @@ impl Contacts {
     }
 }
 
-/// Empties a bucket, and gives the least ligation of each molecule of the libraries that are used.
-fn without_duplicates(ligations: &Inbox, bucket: usize, is_used: &[bool]) -> Result<HashMap<u64, Ligation>> {
-    let mut molecules = HashMap::<u64, Ligation>::default();
+/// Empties a bucket, and gives the least ligation of each pixel of the libraries that are used.
+fn one_in_each_pixel(ligations: &Inbox, bucket: usize, is_used: &[bool]) -> Result<HashMap<u64, Ligation>> {
+    let mut pixels = HashMap::<u64, Ligation>::default();
     ligations.buckets().drain(bucket, |words| {
         for [library, one, other] in <[u64; 3]>::read_all(words).filter(|it| is_used[it[0] as usize]) {
             let new = Ligation([Hit(one), Hit(other)]);
-            molecules.entry(new.molecule(library as usize)).and_modify(|it| *it = new.min(*it)).or_insert(new);
+            pixels.entry(new.pixel(library as usize)).and_modify(|it| *it = new.min(*it)).or_insert(new);
         }
         Ok(())
     })?;
-    Ok(molecules)
+    Ok(pixels)
 }
 
 /// Gives each mate a number that says its library, its batch and its place there. The two of a pair differ in the lowest bit.
@@ -197,7 +197,7 @@ fn ask(batch: &Batch, first_id: u64, seeding: Seeding, outbox: &mut Outbox) -> R
     Ok(())
 }
 
-/// Gives the counts of each library, and the library and the hits of each ligation in the bucket of its duplicates.
+/// Gives the counts of each library, and the library and the hits of each ligation in the bucket of its pixel.
 fn ligations(team: &Team, hits: Inbox, libraries: &Libraries, ids: MateIds) -> Result<(Vec<PairCounts>, Inbox)> {
     const NO_HIT: Hit = Hit(u64::MAX);
     let layout = BucketLayout::for_words(team, hits.team_words() / (2 * HITS_PER_MATE));
@@ -212,7 +212,7 @@ fn ligations(team: &Team, hits: Inbox, libraries: &Libraries, ids: MateIds) -> R
         for (mate, firsts) in firsts.into_iter().filter(|it| !it.1.contains(&NO_HIT)) {
             let library = ids.library_of(mate);
             if let Some(ligation @ Ligation([one, other])) = counts[library].add_placed(firsts) {
-                outbox.send_by_hash(ligation.molecule(library), &[library as u64, one.0, other.0])?;
+                outbox.send_by_hash(ligation.pixel(library), &[library as u64, one.0, other.0])?;
             }
         }
         Ok(counts)

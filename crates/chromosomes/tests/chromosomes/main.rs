@@ -225,6 +225,16 @@ fn a_few_misplaced_pairs_join_nothing_if_contacts_are_few() {
 }
 
 #[test]
+fn the_close_mates_of_one_misplaced_site_do_not_take_a_contig_from_its_chromosome() {
+    let mut sample = Sample::new(17, &[600_000; 4], 20_000..20_001);
+    let at = |chromosome: usize, place: usize| sample.chromosomes[chromosome][place..][..100].to_vec();
+    let misplaced = Batch::from_pairs((0..400).map(|it| [at(0, 319_400 + it), at(1, 300_500 - it)]), false);
+    let library = [sample.hic(30_000), vec![misplaced]].concat();
+    let found = long_parts(&sample, library, 0);
+    assert!(found.len() == 4 && found.iter().all(|it| it.iter().all(|&own| own == it[0])), "{found:?}");
+}
+
+#[test]
 fn a_relative_orders_the_contigs_and_lists_one_that_disagrees() {
     let mut sample = usual_sample(4);
     sample.mark_letters();

@@ -2,7 +2,10 @@
 //!
 //! The first bases of each mate give a few [seeds](super::seeds). A seed that the contigs have exactly once is a [`Hit`]. Each
 //! mate lies where its first hit does, since a ligation junction may follow. A pair whose mates lie at least [`NEAREST`] bases
-//! apart is a [`Ligation`]. Those of one library whose mates begin at the same two places are duplicates, and count once.
+//! apart is a [`Ligation`].
+//!
+//! The ligations of one library whose mates begin in the same two bins, a *pixel* of the contact map, count once. That removes duplicates.
+//! And if the contigs lack one copy of a repeat, its reads are placed in another. Their many close mates then all make one false pixel.
 
 use std::fmt;
 use std::ops::{AddAssign, Range};
@@ -15,6 +18,8 @@ use super::{Contact, Position};
 
 /// Closer mates are mostly of fragments that were not cut, or not ligated to another.
 pub const NEAREST: u64 = 1000;
+/// The side of a pixel, in bases.
+const PIXEL: u64 = 1 << 10;
 /// No seed is taken from beyond so many bases of a mate.
 const USED_BASES: usize = 256;
 /// The seeds of a mate that are looked up lie at least this percentage of their length apart.
@@ -47,11 +52,10 @@ impl Hit {
         self.0 << (PLACE_BITS - 1) >> PLACE_BITS
     }
 
-    /// Twice the position at which the mate begins, and one more if it lies on the other strand.
-    fn origin(self) -> u64 {
-        let (before, strand) = (self.0 >> (65 - PLACE_BITS), self.0 & 1);
-        let origin = if strand == 1 { self.centre() + before } else { self.centre().wrapping_sub(before) };
-        origin << 1 | strand
+    /// The position at which the mate begins.
+    fn origin(self) -> Position {
+        let before = self.0 >> (65 - PLACE_BITS);
+        if self.0 & 1 == 1 { self.centre() + before } else { self.centre().saturating_sub(before) }
     }
 }
 
@@ -60,9 +64,9 @@ impl Hit {
 pub struct Ligation(pub [Hit; 2]);
 
 impl Ligation {
-    /// A hash that duplicates share. Of those, the least ligation is kept.
-    pub fn molecule(self, library: usize) -> u64 {
-        mix(mix(mix(library as u64) ^ self.0[0].origin()) ^ self.0[1].origin())
+    /// A hash of its pixel. Of all ligations there, the least is kept.
+    pub fn pixel(self, library: usize) -> u64 {
+        self.0.iter().fold(mix(library as u64), |hash, hit| mix(hash ^ (hit.origin() / PIXEL)))
     }
 
     /// The positions of the two seeds, which unlike the mates' first bases are sure to be in their contigs.
