@@ -23,6 +23,10 @@ pub(super) const AMPLE_CONTACTS_PER_MB: u64 = 1500;
 const MOST_ENDS_RATIO: u64 = 5;
 /// Fewer ends than this may be so dense by chance.
 const LEAST_REPEAT_ENDS: u64 = 30;
+/// One with less than one part in so many of its share stays unplaced too, unless it has the ends of so many bases. Its few are
+/// mostly of misplaced reads, as in a contig without a restriction site.
+const LEAST_ENDS_PARTS: u64 = 7;
+const AMPLE_BASES: u64 = 3000;
 
 /// The size of the whole problem.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,8 +74,9 @@ impl Piece {
 
     /// Whether it takes part in the ordering.
     pub fn is_usable(&self, depth: Depth) -> bool {
-        let most = LEAST_REPEAT_ENDS.max(depth.ends_in(MOST_ENDS_RATIO * (self.bases.end - self.bases.start)));
-        (3..=most).contains(&self.weight())
+        let len = self.bases.end - self.bases.start;
+        let least = depth.ends_in(AMPLE_BASES.min(len / LEAST_ENDS_PARTS)).max(3);
+        (least..=depth.ends_in(MOST_ENDS_RATIO * len).max(LEAST_REPEAT_ENDS)).contains(&self.weight())
     }
 }
 
