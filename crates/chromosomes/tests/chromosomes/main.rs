@@ -196,6 +196,18 @@ fn a_folded_chromosome_is_joined_across_its_gap_and_not_at_its_telomeres() {
     assert_eq!(whole_chromosomes(&sample, &result).len(), 6);
 }
 
+#[test]
+fn flanks_join_a_chromosome_across_a_gap_that_few_contacts_span() {
+    for seed in 19..22 {
+        let mut sample = Sample::new(seed, &[2_000_000; 5], 2_000_000..2_000_001);
+        sample.lose(400_000..650_000);
+        let library = sample.pairs(120_000, 0.35, 500.0..7e5);
+        let mut found = long_parts(&sample, library, 0);
+        found.sort();
+        assert_eq!(found, [&[0, 0][..], &[1], &[2], &[3], &[4]], "{seed}");
+    }
+}
+
 /// The chromosomes that each scaffold has more than so many bases of.
 fn long_parts(sample: &Sample, library: Vec<Batch>, least: usize) -> Vec<Vec<usize>> {
     let given = thresh_reference::Given { libraries: vec![library], ..Default::default() };
@@ -232,6 +244,17 @@ fn the_close_mates_of_one_misplaced_site_do_not_take_a_contig_from_its_chromosom
     let library = [sample.hic(30_000), vec![misplaced]].concat();
     let found = long_parts(&sample, library, 0);
     assert!(found.len() == 4 && found.iter().all(|it| it.iter().all(|&own| own == it[0])), "{found:?}");
+}
+
+#[test]
+fn a_contig_that_has_only_a_few_misplaced_reads_stays_unplaced() {
+    let mut sample = Sample::new(18, &[600_000, 600_000, 600_000, 20_000], 20_000..20_001);
+    let unseen = sample.chromosomes.pop().unwrap();
+    let pair = |it: usize| [&unseen[1100 * it..], &sample.chromosomes[0][300_000 + 1100 * it..]].map(|it| &it[..100]);
+    let misplaced = Batch::from_pairs((0..12).map(pair), false);
+    let library = [sample.hic(30_000), vec![misplaced]].concat();
+    let found = long_parts(&sample, library, 0);
+    assert!(found.iter().all(|it| it.iter().all(|&own| own == it[0])), "{found:?}");
 }
 
 #[test]

@@ -26,8 +26,8 @@ const CLEAR_SCORE: f64 = 0.35;
 const LEAST_SCORE: f64 = 0.02;
 /// The ends of two long scaffolds are telomeres if both touch the tips of others so many times as often as by chance.
 const TELOMERE_RATIO: f64 = 1.8;
-/// A way whose flanks alone speak for it is not made, but keeps this share of its score, and so can block another. It needs this
-/// score before the deductions, and ends whose figures for the tips have a smaller product than this.
+/// A way whose flanks alone speak for it keeps this share of its score. It is made if they touch strongly, and otherwise can block another
+/// if it has this score before the deductions. The figures of its ends for the tips must have a smaller product than this.
 const RIVAL_SHARE: f64 = 0.1;
 const RIVAL_SCORE: f64 = 0.15;
 const RIVAL_TIPS: f64 = 2.0;
@@ -54,6 +54,8 @@ impl Audit {
         pass: Pass<'a>,
     ) -> impl FnMut(Way, bool) -> (Way, bool) {
         let (mut to_tips, mut flanks) = (HashMap::default(), layout.flanks(&self.background, pass));
+        // A region cannot measure their background.
+        let trusts_flanks = layout.setting.depth.is_ample() && layout.has_most_of_genome();
         move |Way { score: plain, ends }, is_allowed| {
             let [one, other] = ends.map(|end| *to_tips.entry(end).or_insert_with(|| layout.to_tips(&self.draft, end)));
             let fullness = wings.fullness(ends, layout.lens_of(ends)).unwrap_or(1.0).clamp(LEAST_FULLNESS, 1.0);
@@ -64,15 +66,16 @@ impl Audit {
             let are_telomeres = are_long && one.min(other) > TELOMERE_RATIO;
             let (is_near, is_territory) =
                 (is_allowed && is_enough && !are_telomeres, self.territories.have_both(parts));
-            let may_rival = plain > RIVAL_SCORE && one * other < RIVAL_TIPS;
+            let may_rival = plain > 0.0 && one * other < RIVAL_TIPS;
             // The flanks of a weak join in one territory may lie across a gap, and need not touch.
             let is_gap = is_territory && plain <= CLEAR_SCORE;
             let is_asked = !is_gap && (is_near || is_territory || may_rival);
             let may_be_faint = is_near && plain > FAINT_SCORE && one.min(other) < INNER_TIPS;
             let (share, may_join) = match if is_asked { flanks.touch(ends) } else { Touch::No } {
                 _ if is_gap => (1.0, true),
-                Touch::Clear if is_near || is_territory => (1.0, true),
-                Touch::Clear => (RIVAL_SHARE, false),
+                Touch::Clear | Touch::Strong if is_near || is_territory => (1.0, true),
+                Touch::Strong if trusts_flanks => (RIVAL_SHARE, true),
+                Touch::Clear | Touch::Strong if plain > RIVAL_SCORE => (RIVAL_SHARE, false),
                 touch if is_territory || touch == Touch::Faint && may_be_faint => (LAST_RESORT_SHARE, true),
                 _ => (0.0, false),
             };

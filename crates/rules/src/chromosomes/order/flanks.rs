@@ -27,7 +27,10 @@ const TELLING_RATIO: f64 = 1.5;
 const LEAST_SHARE: f64 = 0.2;
 const OVER_BACKGROUND: f64 = 0.6;
 const DEVIATIONS: f64 = 2.0;
-/// They touch faintly if the last two figures are these.
+/// They also touch strongly if their contacts are so many times the background, even if they were that many deviations fewer. Two
+/// chromosomes have reached 1.7 where both flanks are of one compartment.
+const STRONG_RATIO: f64 = 1.85;
+/// They touch faintly if the share of the background and the deviations are these.
 const FAINTLY_OVER_BACKGROUND: f64 = 0.3;
 const FAINT_DEVIATIONS: f64 = 1.3;
 /// Without the first zones of either, they must not surely have less than this share.
@@ -39,6 +42,8 @@ pub(super) enum Touch {
     /// As across the border of two compartments, or by chance.
     Faint,
     Clear,
+    /// That alone shows a join, even across an array that hardly any contact near it spans.
+    Strong,
 }
 
 /// The flanks that the ends of the scaffolds would have.
@@ -180,7 +185,8 @@ impl Tally {
         let exceeds =
             |over: f64, deviations: f64| excess > (over * self.if_apart).max(deviations * self.variance.sqrt());
         if exceeds(OVER_BACKGROUND, DEVIATIONS) && excess > LEAST_SHARE * (self.if_joined - self.if_apart) {
-            Touch::Clear
+            let least = self.found - DEVIATIONS * self.found.sqrt();
+            if least > STRONG_RATIO * self.if_apart { Touch::Strong } else { Touch::Clear }
         } else if exceeds(FAINTLY_OVER_BACKGROUND, FAINT_DEVIATIONS) {
             Touch::Faint
         } else {
