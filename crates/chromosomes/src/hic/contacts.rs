@@ -110,9 +110,9 @@ impl Contacts {
 fn one_in_each_pixel(ligations: &Inbox, bucket: usize, is_used: &[bool]) -> Result<HashMap<u64, Ligation>> {
     let mut pixels = HashMap::<u64, Ligation>::default();
     ligations.buckets().drain(bucket, |words| {
-        for [library, one, other] in <[u64; 3]>::read_all(words).filter(|it| is_used[it[0] as usize]) {
+        for [_, one, other] in <[u64; 3]>::read_all(words).filter(|it| is_used[it[0] as usize]) {
             let new = Ligation([Hit(one), Hit(other)]);
-            pixels.entry(new.pixel(library as usize)).and_modify(|it| *it = new.min(*it)).or_insert(new);
+            pixels.entry(new.pixel()).and_modify(|it| *it = new.min(*it)).or_insert(new);
         }
         Ok(())
     })?;
@@ -212,7 +212,7 @@ fn ligations(team: &Team, hits: Inbox, libraries: &Libraries, ids: MateIds) -> R
         for (mate, firsts) in firsts.into_iter().filter(|it| !it.1.contains(&NO_HIT)) {
             let library = ids.library_of(mate);
             if let Some(ligation @ Ligation([one, other])) = counts[library].add_placed(firsts) {
-                outbox.send_by_hash(ligation.pixel(library), &[library as u64, one.0, other.0])?;
+                outbox.send_by_hash(ligation.pixel(), &[library as u64, one.0, other.0])?;
             }
         }
         Ok(counts)

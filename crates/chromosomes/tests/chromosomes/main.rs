@@ -375,3 +375,13 @@ fn a_library_that_is_no_use_changes_nothing_beside_a_good_one() {
     let alone = reference::scaffold(&sample.contigs, &alone, Bounds::USUAL, &Options::DEFAULT);
     assert!(alone.texts.is_some() && ordered(&sample, vec![random, good], None, Bounds::USUAL).texts == alone.texts);
 }
+
+#[test]
+fn a_lane_of_duplicates_changes_nothing() {
+    let mut sample = usual_sample(22);
+    let library = sample.hic(30_000);
+    let alone = thresh_reference::Given { libraries: vec![library.clone()], ..Default::default() };
+    let alone = reference::scaffold(&sample.contigs, &alone, Bounds::USUAL, &Options::DEFAULT);
+    let both = ordered(&sample, vec![library[..4].to_vec(), library], None, Bounds::USUAL);
+    assert!(alone.texts.is_some() && both.texts == alone.texts && both.figures.contacts == alone.figures.contacts);
+}

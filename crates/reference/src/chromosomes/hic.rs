@@ -35,14 +35,14 @@ pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut 
         let hits: Vec<_> = batches.par_iter().flat_map_iter(|it| it.pairs().map(first_hits)).collect();
         let mut counts = PairCounts { pairs: hits.len() as u64, ..PairCounts::default() };
         let ligations = hits.into_iter().filter_map(|[first, second]| counts.add_placed([first?, second?]));
-        let mut ligations = Vec::from_iter(ligations.map(|it| (it.pixel(library), it)));
-        ligations.sort_unstable();
-        ligations.dedup_by_key(|it| it.0);
-        contacts.extend(ligations.iter().filter(|_| counts.verdict().is_ok()).map(|it| it.1));
+        let ligations = Vec::from_iter(ligations.map(|it| (it.pixel(), it)));
+        contacts.extend(ligations.into_iter().filter(|_| counts.verdict().is_ok()));
         figures.libraries.push(counts);
     }
+    contacts.sort_unstable();
+    contacts.dedup_by_key(|it| it.0);
     figures.contacts = contacts.len() as u64;
-    contacts
+    contacts.into_iter().map(|it| it.1).collect()
 }
 
 /// The positions of a piece, with its seat if it has one.

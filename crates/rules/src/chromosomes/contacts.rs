@@ -4,7 +4,7 @@
 //! mate lies where its first hit does, since a ligation junction may follow. A pair whose mates lie at least [`NEAREST`] bases
 //! apart is a [`Ligation`].
 //!
-//! The ligations of one library whose mates begin in the same two bins, a *pixel* of the contact map, count once. That removes duplicates.
+//! All ligations whose mates begin in the same two bins, a *pixel* of the contact map, count once. That removes duplicates, also across lanes.
 //! And if the contigs lack one copy of a repeat, its reads are placed in another. Their many close mates then all make one false pixel.
 
 use std::fmt;
@@ -65,8 +65,8 @@ pub struct Ligation(pub [Hit; 2]);
 
 impl Ligation {
     /// A hash of its pixel. Of all ligations there, the least is kept.
-    pub fn pixel(self, library: usize) -> u64 {
-        self.0.iter().fold(mix(library as u64), |hash, hit| mix(hash ^ (hit.origin() / PIXEL)))
+    pub fn pixel(self) -> u64 {
+        self.0.iter().fold(0, |hash, hit| mix(hash ^ (hit.origin() / PIXEL)))
     }
 
     /// The positions of the two seeds, which unlike the mates' first bases are sure to be in their contigs.
