@@ -26,7 +26,7 @@ const LEAST_REPEAT_ENDS: u64 = 30;
 /// One with less than one part in so many of its share stays unplaced too, unless it has the ends of so many bases. Its few are
 /// mostly of misplaced reads, as in a contig without a restriction site.
 const LEAST_ENDS_PARTS: u64 = 7;
-const AMPLE_BASES: u64 = 3000;
+const AMPLE_BASES: u64 = 1000;
 
 /// The size of the whole problem.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
