@@ -76,5 +76,7 @@ Whole chromosomes as contigs all stay apart.
 
 ## What is left
 
+[Counting each pixel once](pixels.md) has since removed most of this.
+
 Contigs of pairs of a heterozygous hexaploid keep 1% to 2% wrong with DpnII, and HindIII gives 3% to 7% in about half of the cases. The false joins that were traced there have flanks like those of true ones.
 In the yardstick's libraries, stretches a megabase apart touch no more than two chromosomes of a small genome do. So an array of 200 kb often leaves a chromosome in two there, with contigs of HiFi too.

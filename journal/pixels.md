@@ -1,0 +1,60 @@
+# False pixels, and a relative in gzip
+
+## The problem
+
+After [the flanks](flanks.md), half of the cases on contigs of pairs still put 3% to 7% of the genome into a wrong chromosome, with HindIII or in a heterozygous polyploid. The real yeast kept a false join.
+A score below is three percentages of the genome, by the yardstick's scorer: in the right chromosome / also in order and oriented / in a wrong one. Each case is one run.
+
+The trials ran the rules and the reference's twin on saved contacts. There were eight hexaploids of 36 to 54 Mb, five `cereal` and three `plant`, of which four were heterozygous. Each had contigs of 30x of pairs
+and of 20x of HiFi, and four libraries of 10x. The *ordinary* ones are DpnII of both generators. The *hard* ones are the yardstick's HindIII, once as it is and once with `decay=0.85 domains=0.4`.
+These chose the rules. Sets grew during the work, so compare only within a table.
+
+| 16 cases each | `e237d1ee` | Over 1% wrong; worst | Now | Over 1% wrong; worst |
+|---|---|---|---|---|
+| Pairs, ordinary | 78.3/64.1/1.23 | 6; 5.5 | **81.5/66.8/0.40** | 0; 0.9 |
+| Pairs, hard | 54.0/43.0/3.51 | 9; 18.1 | **63.3/47.1/0.61** | 2; 2.7 |
+| HiFi, ordinary | 98.4/97.1/0.02 | 0; 0.3 | 98.7/98.1/0.02 | 0; 0.3 |
+| HiFi, hard | 93.7/92.9/4.04 | 2; 47.5 | **98.0/97.5/0.01** | 0; 0.2 |
+| Yeast, cut in 7 ways | 60.9/60.5/0.59 | 2; 2.3 | 59.9/59.5/**0** | 0; 0 |
+| One heterozygous `plant` from pairs, with 40x of HindIII | 75.5/60.3/8.99 | | 83.0/62.7/0.78 | |
+| 270 Mb of short contigs in several regions, as positions alone | 88.4/77.4/0.02 | | 92.5/81.2/0.02 | |
+
+## The cause: one pixel
+
+The first guess was misjoined contigs, but those hold only 0.02% to 0.25%. What was wrong were sound contigs of 20 to 40 kb, and the arms that they led along.
+Each had **19 to 99 contacts between one kilobase of its own and one of another chromosome,** where two true neighbours have about four.
+
+The contigs lack one copy of a repeat, or one allele, so the reads of that are placed in another copy. A fifth of a library's pairs have their mates side by side, and those are usually dropped.
+With one mate misplaced, all of them become contacts, at the least distance, and so with the greatest gain. HindIII has 16 times as many at each site as DpnII.
+
+**So all ligations between the same two kilobases now count once.** That replaces the rule for duplicates, and costs nothing. The decay is measured after it, so it needs no correction.
+The library is no longer part of the key, since a tester found that duplicates across the lanes of one library counted.
+
+| Contacts kept in a pixel, on the first two genomes | Pairs, ordinary | Pairs, hard | Yeast |
+|---|---|---|---|
+| All | 83.7/68.2/0.59 | 66.9/51.8/2.22 | 60.9/60.5/0.59 |
+| **One** | 84.1/68.8/0.29 | 69.6/53.1/0.68 | 61.9/61.4/0.18 |
+| Two; three | 84.1/69.0/0.43; 83.9/68.9/0.53 | 68.9/53.1/0.89; 69.8/55.6/1.02 | 0.26 wrong |
+| Two, but all within a contig | 84.0/68.8/0.43 | 70.0/54.1/0.95 | 0.26 wrong |
+| None of a pixel between contigs that has over four | 83.8/68.9/0.50 | 67.3/52.0/0.95 | 0.26 wrong |
+| Two, in pixels of 4 kb | 83.8/68.6/0.38 | 70.7/52.5/0.86 | 0.26 wrong |
+
+**It has a price.** With HindIII, true neighbours share pixels too, and an inbred `cereal` has up to 6 points less in order. Pixels of 512 bases won 3 of those back on five cases, but put 0.07 more wrong with DpnII.
+Pixels of 2 kb had 0.64 wrong for 0.87, and 3 points less in order. `contacts.pairs` has 5% fewer lines with DpnII and 17% with HindIII.
+
+## What was then left, and each rule by itself
+
+| Trace | Rule | Without it | With it |
+|---|---|---|---|
+| All remaining fusions were joins within a *territory*. Two stretches of one compartment had 2.3 times the usual contacts, but only 1.4 to 2.1 times what their likeness predicts. True ones have over 3 | A territory needs 2.5 times the background by likeness | Hard 62.2/47.2/1.57, ordinary 84.4/68.8/0.37 | 62.0/47.2/0.79 and 83.5/68.1/0.38. Raising the ratio alone to 2.7 gave 0.90 and 0.53 wrong |
+| Of what was placed with under a tenth of the usual ends, 60% to 80% was wrong. Such a contig has no site, and only misplaced reads | A piece needs a seventh of its share of ends, or those of 1 kb | Hard 75.2/56.9/1.15 | 74.1/56.3/0.58, with 1.5 kb. With 3 kb or no such limit, arrays among HiFi contigs stay out, which costs 1.2 points |
+| The centromere of yeast's IV was *moved* to that of XI. Only joins are weighed against rivals | With few contacts, no block leaves its scaffold | Yeast 61.6/61.1/0.18 | 59.9/59.5/0. Keeping only long blocks changed nothing. Simulated 1.2x lost 0.1 |
+| Across 400 kb of rDNA, flanks had 2.5 to 3.7 times their background, but hardly a contact lay within the window | Flanks with 1.85 times the background, less two deviations, make a join by themselves | HiFi `cereal` 96.4/94.5/0.02, and pairs, hard, 46.4/34.2/0.75 | 97.7/96.8/0.02 and 51.9/36.1/0.87 |
+
+The last rule had failed before, when false pixels counted. Its margin is thin: at 1.6 two hard cases fused 6%, and at 1.85 one has 0.8 more wrong. At 2 it gains half as much.
+
+The limit of 3 kb was chosen first, since it also kept a plastid out of a chromosome that has a copy of it. Four fresh genomes then showed its price, so they are not the ones below.
+That plastid is the 0.3 of HiFi above. The simulator's Hi-C has no reads of organelles, which would mark it as too deep.
+
+Stricter rules for short parts gained little: a ratio of 4 for 3 gave 0.40 wrong for 0.46 and 0.7 less right, and three times the length 0.43.
+
