@@ -58,3 +58,56 @@ That plastid is the 0.3 of HiFi above. The simulator's Hi-C has no reads of orga
 
 Stricter rules for short parts gained little: a ratio of 4 for 3 gave 0.40 wrong for 0.46 and 0.7 less right, and three times the length 0.43.
 
+## Fresh samples
+
+These genomes, of the seeds 8201 to 8204, and their libraries chose no rule. The figures of `e237d1ee` are in brackets.
+
+| Hexaploid | Hi-C | Contigs of HiFi | Whole | Contigs of pairs |
+|---|---|---|---|---|
+| Inbred `plant`, 48 Mb | thresh's | 99.2/99.2/0 (the same) | 6 of 6 | 93.0/79.6/0.14 (92.9/79.9/0.20) |
+| | The yardstick's | 99.2/99.2/0 (the same) | 6 of 6 | 90.5/77.0/0.17 (90.8/78.1/0.24) |
+| | With HindIII | 99.2/99.2/0 (the same) | 6 of 6 | 84.1/70.5/0.15 (82.8/72.7/0.22) |
+| Heterozygous `plant`, 45 Mb | thresh's | 99.1/99.1/0 (the same) | 15 of 15 | 92.5/74.8/0.33 (91.7/73.7/0.54) |
+| | The yardstick's | 99.1/99.1/0 (the same) | 15 of 15 | 87.6/70.1/0.48 (86.4/69.1/1.03) |
+| | With HindIII | 99.1/99.1/0 (the same) | 15 of 15 | 77.7/57.4/0.61 (68.7/45.2/11.12) |
+| `cereal`, 45 Mb | thresh's | 99.2/97.7/0 (99.5/97.7/0) | 15 of 15 | 79.1/66.6/0.29 (79.0/64.1/0.43) |
+| | The yardstick's | 96.1/95.0/0 (97.4/96.2/0.19) | 13 of 15 | 75.7/64.0/0.29 (77.6/64.7/0.41) |
+| | With HindIII | 96.2/95.2/0 (96.2/89.0/0) | 13 of 15 | 71.8/56.6/0.33 (69.3/57.2/0.75) |
+| `cereal`, 60 Mb | thresh's | 98.4/97.3/0 (98.5/97.4/0) | 6 of 6 | 77.2/63.8/0.27 (77.2/65.2/0.42) |
+| | The yardstick's | 94.1/93.5/0 (92.2/91.5/0.10) | 4 of 6 | 68.7/58.4/0.33 (62.1/52.7/0.42) |
+| | With HindIII | 96.0/78.7/0 (92.0/91.4/0) | 5 of 6 | 65.4/51.5/0.13 (68.1/58.4/0.32) |
+
+Three other genomes with the harder HindIII went from 44.5/34.0/1.41 to 55.1/39.6/0.38 with pairs, and from 96.8/96.6/0.01 to 98.5/98.2/0.01 with HiFi.
+
+The table is of the rules on saved contacts. `thresh scaffold` gave the same scores for the 45 Mb `cereal` with the yardstick's library, in 4.6 CPU s for the contigs of HiFi and 7.3 for those of pairs.
+BWA alone would take about 2,330 for the former: 74 for its index, and 22.4 for the first hundredth of the pairs.
+
+| A `cereal` of 45 Mb (seed 8101), along a relative | thresh, 1 CPU s | RagTag with `-f 100 -e0` | Its CPU s |
+|---|---|---|---|
+| Pairs, 0.3% away | 77.8/76.5/1.38 | 73.3/71.9/1.56 | 54 |
+| Pairs, 2% | 68.2/67.0/2.74 | 62.4/61.0/5.68 | 46 |
+| HiFi, 0.3% | 99.7/98.6/0.03 | 98.0/97.2/0.03 | 134 |
+| HiFi, 2% | 99.2/98.5/0.03 | 98.0/97.2/0.03 | 123 |
+
+## What stands in the way
+
+- **`cereal` from pairs misses 80% right.** Its contigs cover 82.1% and 83.2% of it. Of that, 2.5 points are in contigs with at most two contact ends, which no rule can place, and 3.2 in those with three to nine.
+  So the limit for Hi-C alone is 79.6 to 80.7, and thresh's library gets within 1.6 and 2.4 of it. Only longer contigs can raise that. Ordering the scaffolds of the pairs instead of the contigs might too, and was not tried.
+- **HiFi contigs of a `cereal` miss 98% with the yardstick's libraries.** All that is missing is the arm beyond the rDNA, of 0.5 to 1.3 Mb, in two of three chromosomes. The flanks across that array have 34 to 36 contacts for
+  a background of 16 to 17. Two chromosomes have up to 73 for 34 within one compartment, and the two telomeres of the broken chromosome 51 for 19. Joining at that ratio fused 6% in two hard cases.
+  In the row with 78.7, two such arms are joined at the far telomere, where the gain is 0.43 of a true join's. Contacts by chance fall with the genome's size, but at 16 Gb only thresh's library has been tried.
+- **Heterozygous polyploids from pairs keep 0.3% to 0.9% wrong.** About 0.1 to 0.2 of that is within the contigs, and 0.2 to 0.5 in contigs of under 5 kb. A site that was traced has 30 contacts with the neighbours of a homoeologue, and 23 with its own.
+  The worst case of all is 2.7%, of a heterozygous `cereal` with the harder HindIII.
+
+## A relative in gzip
+
+At 16 Gb one reader took 52 of the 64 s. Inflating on several threads had not been measured. These are the CPU seconds of three runs on a relative of 602 Mb, in lines of 80 letters, on a busy machine.
+
+| | The parsing thread | All threads |
+|---|---|---|
+| One thread, as in that run | 0.70 to 0.83 | 0.70 to 0.83 |
+| Inflating on three more | 0.40 to 0.42 | 1.08 to 1.09 |
+| That, and equally wide lines many at a time | **0.15 to 0.21** | 0.70 to 0.89 |
+
+So the parser was still serial, and would have taken about 28 s. Over half of it was the handling of single lines. It now copies up to 8 kB of lines and checks them at once.
+The busiest inflating thread takes about 0.22 s, so the two are in balance, and the reader should need 15 to 20 s for the 52. The one host must still send 4 GB. Wall times here were noise.
