@@ -52,6 +52,7 @@ pub struct Team {
     /// For each port, the channel on which the peer's values for reductions arrive.
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
+    spans_hosts: bool,
     shares: Mutex<Arc<Shares>>,
     capacities: OnceLock<Arc<[Capacity]>>,
     most_gathered_bytes: AtomicUsize,
@@ -118,6 +119,7 @@ impl Team {
             switch,
             values,
             threads: setup.threads,
+            spans_hosts: setup.spans_hosts,
             shares: Mutex::new(Arc::new(Shares::new(&vec![1; setup.grid.size()]))),
             capacities: OnceLock::new(),
             most_gathered_bytes: setup.grid.most_gathered_bytes().into(),
@@ -165,6 +167,11 @@ impl Team {
     /// The threads that this node's program may keep busy.
     pub fn threads(&self) -> usize {
         self.threads
+    }
+
+    /// Whether its nodes are on more than one host. All of them give the same answer.
+    pub fn spans_hosts(&self) -> bool {
+        self.spans_hosts
     }
 
     /// As in [`Scheduler::foreign_threads`].

@@ -4,7 +4,7 @@
 //! [`KeyFilter`], and makes tables of only the entries that pass, which are a quarter of them at the most.
 //!
 //! The sequences take a third of the room of even those entries, and are there anyway. So if every node can hold a filter of all
-//! questions, no entries are kept: those that pass are sent afresh. That holds for all lookups of a team of one or two, and for the
+//! questions, no entries are kept: those that pass are sent afresh. That holds for all lookups of a thin sample on one host, and for the
 //! late and small ones of others.
 
 use std::ops::Range;
@@ -27,8 +27,10 @@ use crate::packed::{Streams, send_packed};
 const POOL_PER_PASS_BYTE: u64 = 8;
 /// However small the pool is, a pass may need this much, since each is a step of the whole team.
 pub(super) const LEAST_PASS_BYTES: u64 = 16 << 10;
-/// A filter of all questions has a byte for each, and may take one for so many of the pool.
+/// A filter of all questions has a byte for each, unless it would then take more than one for so many of the pool.
 const POOL_PER_FILTER_BYTE: u64 = 4;
+/// With so many questions for each byte, it lets a sixth of the other entries pass.
+const MOST_QUESTIONS_PER_FILTER_BYTE: u64 = 2;
 /// The filter of one pass has so many for each.
 const FILTER_BYTES: u64 = 2;
 
@@ -60,11 +62,13 @@ impl Lookup<'_> {
     pub fn run(&self, questions: u64) -> Result<Vec<Inbox>> {
         let Self { team, index: &PackedIndex { entries, least_pool, ref whole, .. }, .. } = *self;
         let earlier = whole.lock().take();
-        // Sending the filters must cost far less than reading all entries.
-        let is_selected = questions <= least_pool / POOL_PER_FILTER_BYTE && questions * team.size() as u64 <= entries;
+        let filter_bytes = questions.min(least_pool / POOL_PER_FILTER_BYTE);
+        // Sending the filters must cost far less than reading all entries. Within a host it costs next to nothing.
+        let sent_bytes = questions * if team.spans_hosts() { team.size() as u64 } else { 1 };
+        let is_selected = questions <= MOST_QUESTIONS_PER_FILTER_BYTE * filter_bytes && sent_bytes <= entries;
         let own = if is_selected {
             drop(earlier);
-            Arc::new(self.collect(Some(&self.filter_of_all(questions)?))?)
+            Arc::new(self.collect(Some(&self.filter_of_all(filter_bytes)?))?)
         } else {
             let all = earlier.map_or_else(|| self.collect(None).map(Arc::new), Ok)?;
             whole.lock().insert(all).clone()
@@ -73,8 +77,9 @@ impl Lookup<'_> {
         let bytes = (4 + FILTER_BYTES) * questions + Table::ENTRY_BYTES * entries.min(questions + entries / 50);
         let (bands, pass_bytes) = (self.bands(), (least_pool / POOL_PER_PASS_BYTE).max(LEAST_PASS_BYTES));
         let passes = (bytes / team.size() as u64).div_ceil(pass_bytes).clamp(1, bands as u64) as usize;
+        let is_filtered = is_selected && filter_bytes == questions;
         (0..passes)
-            .map(|pass| self.answer(&own, is_selected, pass * bands / passes..(pass + 1) * bands / passes))
+            .map(|pass| self.answer(&own, is_filtered, pass * bands / passes..(pass + 1) * bands / passes))
             .collect()
     }
 
@@ -100,8 +105,8 @@ impl Lookup<'_> {
         Ok(bands)
     }
 
-    /// Answers the questions about `some` of the bands. Those may have passed a filter already.
-    fn answer(&self, bands: &Bands, is_selected: bool, some: Range<usize>) -> Result<Inbox> {
+    /// Answers the questions about `some` of the bands. Those may have passed a filter of full size already.
+    fn answer(&self, bands: &Bands, is_filtered: bool, some: Range<usize>) -> Result<Inbox> {
         let Self { team, homes, source, questions: inbox, .. } = *self;
         let share_of = |all: usize| some.start * all / self.bands()..some.end * all / self.bands();
         let questions = team.map(share_of(inbox.buckets().count()).collect(), |bucket| inbox.take(bucket))?;
@@ -112,7 +117,7 @@ impl Lookup<'_> {
         let entries = Arc::new(RecordBuckets::new(numbers.len(), team.pool()));
         if keys > 0 {
             let filter =
-                (!is_selected).then(|| KeyFilter::for_some_keys(FILTER_BYTES * keys, team.pool())).transpose()?;
+                (!is_filtered).then(|| KeyFilter::for_some_keys(FILTER_BYTES * keys, team.pool())).transpose()?;
             if let Some(filter) = &filter {
                 team.map(questions.iter().flat_map(|it| it.slices()).collect(), |runs| {
                     filter.add_questions(runs);

@@ -176,7 +176,7 @@ impl InsertSample {
                 weight = (weight * before / u128::from(with_room).max(before).max(1)).max(1);
             }
             let reads = self.sizes.get(size).copied().unwrap_or(0);
-            weighted.push((size as u64, u128::from(reads) * weight));
+            weighted.extend((reads > 0).then_some((size as u64, u128::from(reads) * weight)));
             (with_room, longer) = (with_room - reads, longer + reads);
         }
         let (reads, all) =

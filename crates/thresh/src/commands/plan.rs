@@ -153,7 +153,7 @@ struct OneHost {
     moved_bytes: u64,
     /// The bytes that the disk is taken to move in a second.
     disk_speed: u64,
-    /// The time that the disk or the threads need, whichever is longer.
+    /// The time that the disk needs and that of the threads. They hardly overlap, since a step mostly waits for one of them.
     seconds: f64,
 }
 
@@ -288,9 +288,9 @@ impl Plan {
         let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| {
             let saved: u64 = sizes.iter().map(|it| it.saved_bytes(batch_bytes)).sum();
             let (kept, liked) = (copies(local) * saved + besides, local as u64 * of_local.liked_pool_bytes());
-            let spilled_bytes = genome.spilled_bytes(liked, local as u64 * of_local.pool_bytes(share), local);
+            let spilled_bytes = genome.spilled_bytes(liked, local as u64 * of_local.pool_bytes(share));
             let moved_bytes = kept + needs.further_bytes_moved(bases, saved, spilled_bytes);
-            let seconds = (moved_bytes as f64 / args.disk_speed as f64).max(cpu_seconds / threads as f64);
+            let seconds = moved_bytes as f64 / args.disk_speed as f64 + cpu_seconds / threads as f64;
             OneHost { disk_bytes: kept + lacking, spilled_bytes, moved_bytes, disk_speed: args.disk_speed, seconds }
         });
         let to_owners =

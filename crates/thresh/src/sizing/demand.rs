@@ -59,10 +59,10 @@ const ERROR_RATE: f64 = 0.0011;
 /// What is spilled, as a share of the liked pool, for each time that this is larger than the real one. That share has a limit.
 const SPILLED_PER_SHORTFALL: f64 = 0.11;
 const MOST_SPILLED: f64 = 3.0;
-/// A team of more than two also keeps the index of the anchors, which is this share, and spills all of it at this shortfall.
-const SPILLED_INDEX: (f64, f64) = (0.25, 3.0);
+/// The recruited reads make way first. They add this share, and all of it is spilled at this shortfall.
+const SPILLED_RECRUITS: (f64, f64) = (0.16, 1.5);
 /// Some of what is spilled is read in each pass of extension.
-const READS_PER_SPILLED_BYTE: f64 = 1.75;
+const READS_PER_SPILLED_BYTE: f64 = 1.95;
 /// The passes over the saved reads: to sample, count, place and recruit. Piles take two more, and plain unitigs need only one.
 const PASSES: f64 = 4.0;
 const PASSES_FOR_PILES: f64 = 2.0;
@@ -209,11 +209,11 @@ impl Genome {
             / self.coverage.max(LEAST_PROFILED_COVERAGE)) as u64
     }
 
-    /// All that is ever spilled by so many `nodes`, whose `pools` have so many bytes in all, and should have had the `liked` ones.
-    pub fn spilled_bytes(self, liked: u64, pools: u64, nodes: usize) -> u64 {
+    /// All that is ever spilled by nodes whose `pools` have so many bytes in all, and should have had the `liked` ones.
+    pub fn spilled_bytes(self, liked: u64, pools: u64) -> u64 {
         let shortfall = (liked as f64 / pools.max(1) as f64 - 1.0).max(0.0);
-        let of_index = if nodes > 2 { SPILLED_INDEX.0 * (shortfall / SPILLED_INDEX.1).min(1.0) } else { 0.0 };
-        let share = (SPILLED_PER_SHORTFALL * shortfall + of_index).min(MOST_SPILLED);
+        let of_recruits = SPILLED_RECRUITS.0 * (shortfall / SPILLED_RECRUITS.1).min(1.0);
+        let share = (SPILLED_PER_SHORTFALL * shortfall + of_recruits).min(MOST_SPILLED);
         (self.work_of_rounds() * liked as f64 * share) as u64
     }
 
