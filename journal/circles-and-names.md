@@ -46,6 +46,15 @@ The aim was to convert old data once, on opening. That is so for folders, record
 | The closings in a receipt | Only the job that has made the result can tell them from its id |
 | The tables in a matrix, and a checksum of a table's threshold | The folder may be a colleague's. Both are now in `panel/src/upgrade.rs` |
 
+A second look went through every mention of an earlier release in the code, to find what could still move. **Nothing was moved, and the aim is missed.** Six files convert on opening: `record/upgrade.rs`, `state/first_release.rs`,
+`first_manifest.rs`, `manifest_format.rs`, `segment.rs` and `panel/src/upgrade.rs`. The others are of three kinds:
+
+| Kind | Where | What stands in the way |
+|---|---|---|
+| A field or a file may be absent, and is then read as unknown | `job_state.rs`, `source.rs`, `provenance.rs`, `state/record.rs`, `last_team.rs`, and `description.rs`, `reader.rs` and `sums.rs` of `panel` | That is a default at the place of opening already |
+| The code must act on "unknown" | `results.rs`, `receipt.rs`, `output/mod.rs`, `state_place.rs`, `files/src/state.rs`, `inputs/mod.rs` | A conversion would have to invent the value. A wrong guess would give up saved reads or replace a result |
+| Reads that were parsed by other rules | `parse.rs`, `whole.rs`, `compare.rs`, and the origin of `stamp.rs` in four files | To convert a batch is to read its file again. That takes the team, and the file may be gone or on another host |
+
 ## The workflow's tests
 
 They ran one after another, and mostly waited for Snakemake to start. Each now has a process, and they run side by side with each other and with the script's own panel.
