@@ -143,16 +143,16 @@ fn a_plan_from_a_size_and_a_coverage_is_like_that_from_the_reads() {
 }
 
 #[test]
-fn a_plan_gives_one_host_the_time_of_its_disk_or_of_its_threads() {
+fn a_plan_gives_one_host_the_time_of_its_disk_and_of_its_threads() {
     let seconds = |options: &str| {
         let plan = Sandbox::new().run(&format!("plan --json -t 32 --genome-size 16G --coverage 13 {options}"));
         let plan = plan.parse::<serde_json::Value>().unwrap();
         (plan["one_host"]["seconds"].as_f64().unwrap(), plan["cpu_seconds"].as_f64().unwrap() / 32.0)
     };
     let [usual, slow, roomy] = ["-m 60G", "-m 60G --disk-speed 250M", "-m 1000G"].map(|options| seconds(options).0);
-    assert!((slow / usual - 2.0).abs() < 1e-6 && roomy < usual);
-    let (fast, of_threads) = seconds("-m 60G --disk-speed 100G");
-    assert!((fast / of_threads - 1.0).abs() < 1e-6 && fast < roomy);
+    let (fast, of_threads) = seconds("-m 60G --disk-speed 100000M");
+    assert!(((slow - of_threads) / (usual - of_threads) - 2.0).abs() < 1e-6 && roomy < usual);
+    assert!(((usual - of_threads) / (fast - of_threads) / 200.0 - 1.0).abs() < 1e-6 && fast < roomy);
     assert!(Sandbox::new().fail("plan --genome-size 16G --coverage 13 --disk-speed 0").contains("--disk-speed"));
 }
 
