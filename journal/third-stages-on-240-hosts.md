@@ -38,7 +38,7 @@ The last host was stolen from for 15.3 s of the tail, was still in the step befo
 ## What stands in the way
 
 - **0.6 of the release is 55 to 61 s, and nine tenths of the hosts alone need 44.** That leaves 11 to 17 s for the tail and the barriers, which take 32. Neither the CPU time nor the bytes have fallen by more than 3%: see [the kernels](restructuring-the-kernels.md) and [a host's ledger](ledger-of-a-host.md).
-- **The slowest reader holds up everybody.** One host that lost a third of its time made a step of ingest last 7 s, in which the median host did nothing. Its file is on its disk alone, and no other can parse it.
+- **The slowest reader holds up everybody.** One host that lost a third of its time made a step of ingest last 7 s, in which the median host did nothing. Its file is on its disk alone. [It was sending its copies](what-is-left-of-the-tail.md#the-slowest-reader-was-not-parsing), and not parsing as I first thought.
 - The other 19 s of the tail are spread over 150 steps, each of which needs the one before.
 - Recruiting no longer waits after its last arrival: it takes 3.7 s for 6.6. The index still waits 0.9 s for the graph's copies.
 - **`--regroup` saves 12% of the bytes and costs 3% of CPU time, and its median and 90% are those of the default.** It stays off. It would pay on a network that is slower than these hosts' 200 MB/s.
