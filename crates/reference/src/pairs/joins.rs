@@ -98,7 +98,7 @@ impl Layout {
         }
     }
 
-    fn judge(&self, anchors: &Anchors, end: usize) -> Verdict {
+    pub fn judge(&self, anchors: &Anchors, end: usize) -> Verdict {
         anchors.rules.judge(self.connected(anchors, end), |by| self.told(end, by))
     }
 
