@@ -145,7 +145,7 @@ impl<'a> Joiner<'a> {
             joins.join_overlaps(team)?;
         }
         if let Some(placed) = spanning {
-            (0..=thresh_rules::x(1)).try_for_each(|_| joins.use_spans(team, placed))?;
+            joins.use_spans(team, placed)?;
         }
         announce(Step::Spell);
         joins.spell(team, self.circles.take().map_or_else(|| setting.graph.circles(team), |it| it.get(team))?)

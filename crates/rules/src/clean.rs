@@ -191,7 +191,7 @@ impl Rules {
     fn is_minor_variant(&self, unitig: Coverage, other: u64) -> bool {
         let own = unitig.mean_tenths();
         let shares_one_copy = |copy| 100 * own <= MOST_PERCENT_OF_VARIANT * copy && 2 * (own + other) <= 3 * copy;
-        self.has_pairs && crate::x(12) == 0
+        self.has_pairs
             && self.is_mostly_unique
             && !is_thin(self.copy_tenths)
             && (self.k as u64..=LONGEST_CHAIN * self.k as u64).contains(&unitig.kmers)
@@ -203,7 +203,7 @@ impl Rules {
     /// k into unitigs that are too short to be carried, and so no dip would be filled. That round therefore chooses between the two by its
     /// ample counts, and the last one follows it.
     fn is_of_second_strain(&self, unitig: Coverage, other: Coverage) -> bool {
-        let Some(copy) = self.copy_tenths.filter(|_| self.is_mostly_unique && crate::x(13) == 0) else { return false };
+        let Some(copy) = self.copy_tenths.filter(|_| self.is_mostly_unique) else { return false };
         let (own, depth) = (unitig.mean_tenths(), other.mean_tenths());
         let has_lost = match self.has_pairs {
             true => other.is_carried && !unitig.is_carried && 2 * own <= depth && !is_thin(Some(copy)),

@@ -144,9 +144,3 @@ pub const LEAST_HELD_KMERS: usize = 64;
 pub fn sort_key<const W: usize>(kmer: Kmer<W>) -> (u64, Kmer<W>) {
     (kmer.digest(), kmer)
 }
-
-/// Trial.
-pub fn x(at: usize) -> i64 {
-    static X: std::sync::LazyLock<[i64; 40]> = std::sync::LazyLock::new(|| std::array::from_fn(|i| std::env::var(format!("X{i}")).map_or(0, |it| it.parse().unwrap())));
-    X[at]
-}

@@ -126,7 +126,7 @@ impl Choice<'_> {
     /// best. But only unitigs of at least the last k are carried, and among subgenomes and repeats a small k makes none so long.
     /// Piles do as well there as any round does, for far less.
     fn rounds_with_pairs(&self, guess: Guess, k: usize) -> Vec<RoundSpec> {
-        if !(crate::x(9) == 1 && !is_thin(self.round(k).copy_tenths) && guess.heterozygosity(self.facts) * k as f64 >= crate::x(11) as f64 / 100.0) && guess.is_mostly_unique(self.facts) && k >= GAP_FILLING_K + LEAST_RISE {
+        if guess.is_mostly_unique(self.facts) && k >= GAP_FILLING_K + LEAST_RISE {
             return vec![self.round(GAP_FILLING_K), self.with_gaps_filled(self.round(k))];
         }
         // What is just too deep for a pile must be deep enough for the graph.
@@ -209,7 +209,7 @@ impl Choice<'_> {
         let of_allele = if keeps_alleles { guess.peak(self.facts, measured).coverage_tenths * 3 / 5 } else { u64::MAX };
         let greatest_for = |tenths, least| {
             let coverage_at = self.coverage_from(measured, tenths);
-            let has_few_gaps = |k| coverage_at(k) >= PAIRED_COVERAGE_TENTHS.saturating_add_signed(crate::x(10)) + 4 * k as u64 / 5;
+            let has_few_gaps = |k| coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5;
             greatest_k(self.greatest_k_for_alleles(guess), |k| k >= least && has_few_gaps(k))
         };
         let thinner = guess.thinner_tenths(self.facts, measured);

@@ -98,7 +98,7 @@ impl Layout {
         }
     }
 
-    pub fn judge(&self, anchors: &Anchors, end: usize) -> Verdict {
+    fn judge(&self, anchors: &Anchors, end: usize) -> Verdict {
         anchors.rules.judge(self.connected(anchors, end), |by| self.told(end, by))
     }
 

@@ -108,31 +108,13 @@ fn join<const W: usize>(
         layout.connect(anchors, &ends);
     }
     layout.join(anchors, &ends);
-    let first_joins = layout.joins.clone();
     if anchors.rules.is_mostly_unique {
         overlaps::join_overlaps(&mut layout, anchors, &ends);
     }
     if anchors.rules.uses_spans() {
-        for _ in 0..=thresh_rules::x(1) { spans::use_spans(&mut layout, anchors, &ends, &inserts, index.spans(batches, &inserts)); }
+        spans::use_spans(&mut layout, anchors, &ends, &inserts, index.spans(batches, &inserts));
     }
     loops::close_loops(&mut layout, anchors, &ends);
-    if let Ok(path) = std::env::var("DUMP") {
-        use std::io::Write;
-        let mut f = std::io::BufWriter::new(std::fs::File::create(&path).unwrap());
-        let t = |b: &[u8]| String::from_iter(b.iter().map(|&b| b"ACGT"[b as usize] as char)) + ".";
-        for id in (0..ends.len() / 2).filter(|&id| anchors.is_anchor(id)) {
-            write!(f, "{id} {:?} {} {}", layout.roles[id], anchors.rules.depth(anchors.coverage(id)).0, t(&anchors.towards(2 * id + 1))).unwrap();
-            for e in [2 * id, 2 * id + 1] {
-                let (x, j) = (&ends[e].extension, layout.joins[e].as_ref());
-                write!(f, " {:?} {} {} {} {} {} {} {:?} {}", x.stop, t(&x.bases), x.uncontested, j.map_or(-1, |j| j.neighbour as i64), j.map_or(0, |j| j.gap), t(j.map_or(&[][..], |j| &j.between)), first_joins[e].as_ref().map_or(-1, |j| j.neighbour as i64), layout.judge(anchors, e), ends[e].path.len()).unwrap();
-            }
-            writeln!(f).unwrap();
-        }
-        let mut f = std::io::BufWriter::new(std::fs::File::create(path + ".spans").unwrap());
-        for (e, s) in std::collections::BTreeSet::from_iter(index.spans(batches, &inserts)) {
-            writeln!(f, "{} {} {} {}", e.number(), s.neighbour.number(), s.distances[0], s.distances[1]).unwrap();
-        }
-    }
     let (k, [contigs, alternates]) = (anchors.rules.k, layout.spell(anchors, &ends));
     let sequences =
         Sequences { k, contigs, alternates, scaffolds: None }

@@ -18,7 +18,6 @@ const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;
 const LEAST_AMPLE_TENTHS: u64 = 180;
 /// In thin reads, chance gives a short unitig of one copy up to this depth. It is then an anchor from so many k-mers on.
 const DEEPEST_BY_CHANCE: Depth = Depth::percent(250);
-fn deepest() -> Depth { Depth::percent(250 + crate::x(30) as u32) }
 const LEAST_DEEPISH_ANCHOR_KMERS: u64 = 40;
 /// Only k-mers that are fewer than this many positions from an end of their anchor are looked up. That is far enough
 /// to find every pair that reaches over the end, and to measure inserts without bias.
@@ -252,10 +251,10 @@ impl PairRules {
         let least = LEAST_ANCHOR_KMERS.max(of_alleles);
         let least = match self.depth(unitig) {
             depth if !depth.is_deep() => least,
-            depth if depth <= deepest().max(DEEPEST_BY_CHANCE) && self.is_thin_and_inbred() => LEAST_DEEPISH_ANCHOR_KMERS,
+            depth if depth <= DEEPEST_BY_CHANCE && self.is_thin_and_inbred() => LEAST_DEEPISH_ANCHOR_KMERS,
             _ => LEAST_DEEP_ANCHOR_KMERS,
         };
-        unitig.kmers >= least && !(self.is_thin_and_inbred() && unitig.kmers <= crate::x(23) as u64 * self.k as u64 && self.depth(unitig) < Depth::percent(crate::x(22) as u32))
+        unitig.kmers >= least
     }
 }
 

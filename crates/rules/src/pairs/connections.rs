@@ -223,7 +223,6 @@ impl PairRules {
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere
             && !has_other_copies
-            && !(crate::x(24) > 0 && self.is_thin_and_inbred() && self.is_short(anchor) && by.kmers <= 2 * self.k as u16 && by.gap > crate::x(24) as i32 - 100 && connections.iter().all(|it| it.source == by.source))
             && !self.crosses_array(connected, len, by, bases)
     }
 

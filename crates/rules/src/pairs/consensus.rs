@@ -143,15 +143,15 @@ impl PairRules {
         let odds = self.odds_of_one_copy(anchors);
         let is_one_allele = anchors.kmers <= 5 * self.k as u64 / 4 && self.depth(anchors) < Depth::OF_BOTH_HAPLOTYPES;
         Caller {
-            is_deep: self.depth(anchors).is_deep() && !(crate::x(31) == 1 && self.is_thin_and_inbred() && self.is_short(anchors) && self.depth(anchors).0 <= 80),
+            is_deep: self.depth(anchors).is_deep(),
             expects_alleles: self.expects_alleles(anchors.has_alleles) && odds >= 0,
             expects_minor_variants: self.expects_minor_variants(anchors),
             is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT && !is_one_allele,
             may_cross_dips: !self.is_short(anchors)
-                || self.is_thin_and_inbred() && (Depth::percent(60 - crate::x(18) as u32)..=Depth::percent(100 + crate::x(19) as u32)).contains(&self.depth(anchors)),
+                || self.is_thin_and_inbred() && DEPTHS_OF_A_TRUE_VARIANT.contains(&self.depth(anchors)),
             crosses_dips: false,
-            most_unconfirmed: if self.uses_spans() && !(crate::x(8) == 1 && self.is_heterozygous) { crate::x(17) as usize } else { MOST_UNCONFIRMED_WRITTEN },
-            is_mostly_unique: self.is_mostly_unique && !(crate::x(8) == 1 && self.is_heterozygous),
+            most_unconfirmed: if self.uses_spans() { 0 } else { MOST_UNCONFIRMED_WRITTEN },
+            is_mostly_unique: self.is_mostly_unique,
             k: self.k,
         }
     }
@@ -289,8 +289,8 @@ impl Reach {
         let limit = self.long_dip.map_or(usize::MAX, |start| start + self.most_unconfirmed + self.k);
         let by_one_read = match self.trusts_last_read {
             _ if self.is_mostly_unique => self.k,
-            true => self.k.saturating_sub((LEAST_CONFIRMED_IN_ANCHOR as i64 + crate::x(20)) as usize),
-            false => crate::x(21) as usize,
+            true => self.k.saturating_sub(LEAST_CONFIRMED_IN_ANCHOR),
+            false => 0,
         };
         let len = limit.min(self.called).min(self.confirmed + by_one_read);
         (len, if limit < self.confirmed { Stop::OutOfReads } else { stop })

@@ -20,7 +20,7 @@ pub const MOST_LATER_EXTENSIONS: usize = 5;
 /// long anchors, and each time join a good share of the open ends. With reads of 150 bases at 40x, the first time joins
 /// less than a tenth.
 pub fn is_worth_extending_again(open_before: u64, open_now: u64) -> bool {
-    8 * open_now < 7 * open_before || crate::x(25) == 1
+    8 * open_now < 7 * open_before
 }
 
 /// The most bases in a difference between two alleles that can be told from a misplaced hit.

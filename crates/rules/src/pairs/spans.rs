@@ -72,7 +72,7 @@ impl PairRules {
 
     /// Whether the ends of a unitig have spans.
     pub fn has_spans(&self, unitig: Coverage, role: Role) -> bool {
-        role == Role::Anchor && (!self.depth(unitig).is_deep() || self.is_thin_and_inbred() && (crate::x(32) == 0 || self.is_short(unitig)) && self.depth(unitig).0 <= crate::x(16) as u8)
+        role == Role::Anchor && !self.depth(unitig).is_deep()
     }
 
     /// The span that one placement of each read of a pair gives the end of the first, after whether it gives any.
@@ -111,16 +111,16 @@ impl PairRules {
         are_of_chains: bool,
         spans: &[Span],
     ) -> Option<Overlap> {
-        let has_short_anchor = !(are_of_chains && (crate::x(7) == 0 || crate::x(7) == 1 && self.is_thin_and_inbred())) && one.of_anchor.min(other.of_anchor) <= 2 * self.k;
+        let has_short_anchor = !are_of_chains && one.of_anchor.min(other.of_anchor) <= 2 * self.k;
         let suits = |&len: &usize| {
             let (gap, allowed) = (one.gap_to(other, len), (len / BASES_PER_MISMATCH).min(MOST_MISMATCHES));
             let fitting = || spans.iter().filter(|span| inserts.allows(span.in_anchors() + gap)).count();
             one.laid_over(other, len).filter(|(a, b)| a != b).nth(allowed).is_none()
-                && fitting() >= if has_short_anchor || crate::x(27) == 1 && !self.is_thin_and_inbred() && one.of_anchor.min(other.of_anchor) <= 2 * self.k { SURE_FRAGMENTS + crate::x(5) as usize } else { 1 }
+                && fitting() >= if has_short_anchor { SURE_FRAGMENTS } else { 1 }
         };
-        let mut lens = (LEAST_OVERLAP - crate::x(14) as usize..=one.bases.len().min(other.bases.len())).filter(suits);
-        let len = lens.next().filter(|_| (crate::x(4) == 1 && ![one.stop, other.stop].contains(&Stop::Repeat) || [one.stop, other.stop] == [Stop::OutOfReads; 2]) && lens.next().is_none())?;
-        let most_unsure = if self.is_mostly_unique { usize::MAX } else if are_of_chains && (crate::x(6) == 0 || crate::x(6) == 1 && one.of_anchor.max(other.of_anchor) >= 256 || crate::x(6) == 2 && one.of_anchor.min(other.of_anchor) > 2 * self.k || crate::x(6) == 3 && len >= 30 || crate::x(6) == 4 && one.laid_over(other, len).all(|(a, b)| a == b)) { crate::x(2) as usize } else { crate::x(3) as usize };
+        let mut lens = (LEAST_OVERLAP..=one.bases.len().min(other.bases.len())).filter(suits);
+        let len = lens.next().filter(|_| [one.stop, other.stop] == [Stop::OutOfReads; 2] && lens.next().is_none())?;
+        let most_unsure = if self.is_mostly_unique { usize::MAX } else { 0 };
         Some(self.splice([one, other], len, most_unsure)).filter(|it| it.is_enough)
     }
 
@@ -138,15 +138,14 @@ impl PairRules {
     ) -> Option<[UnitigEnd; 2]> {
         let spans_to = |end: UnitigEnd| spans.iter().filter(move |span| span.neighbour == end);
         let to_open = spans.iter().filter(|span| open.contains(&span.neighbour)).count();
-        let trusts_one = crate::x(15) == 0 && behind.is_some() && !self.is_short(anchor) && !self.is_mostly_unique;
+        let trusts_one = behind.is_some() && !self.is_short(anchor) && !self.is_mostly_unique;
         let joins = joins.iter().filter(|&&SpannedJoin { ends: [end, _], is_short }| {
-            let least = if trusts_one && !is_short { 1 } else if is_short && (crate::x(28) == 1 || crate::x(28) == 2 && self.is_short(anchor)) { 3 } else { SURE_FRAGMENTS };
-            if crate::x(29) == 1 && behind.is_none() && self.is_short(anchor) { return false; }
+            let least = if trusts_one && !is_short { 1 } else { SURE_FRAGMENTS };
             spans_to(end).count() >= least.max(to_open + 1) && behind.is_none_or(|it| it.unitig() != end.unitig())
         });
         // The nearest anchor holds the most of its pairs.
         let nearest = joins.map(|it| it.ends).max_by_key(|&[end, _]| (spans_to(end).map(Span::in_anchors).min(), end));
-        nearest.filter(|_| !(crate::x(26) == 1 && self.depth(anchor).is_deep() || self.may_be_heterozygous || anchor.has_alleles))
+        nearest.filter(|_| !(self.may_be_heterozygous || anchor.has_alleles))
     }
 }
 
