@@ -2,7 +2,7 @@
 //!
 //! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge short gaps
 //! themselves, so they need only one round, into which the stretches that are read thinly are carried. Those come from
-//! [piles](crate::piles), or in a mostly unique genome from a round at a small k. For single
+//! [piles](crate::piles), or in a mostly unique genome with few alleles from a round at a small k. For single
 //! reads there are at most three rounds. The first has a k that is small enough for ample coverage, or for thin stretches
 //! if the later ones have that. The middle one has the greatest k that still leaves few gaps. The last has the greatest k whose gaps
 //! can be filled by carried and rescued k-mers.
@@ -40,6 +40,8 @@ const LEAST_K_FOR_ALLELES: usize = 51;
 const LEAST_HETEROZYGOSITY: f64 = 0.0003;
 /// Even with repeats and patchy coverage, it seldom reaches this.
 const FEW_ALLELES: f64 = 0.0015;
+/// With so many heterozygous sites in a k-mer of the last round, too few unitigs of a small k are long enough to be carried into it.
+const MANY_SITES_PER_KMER: f64 = 0.4;
 /// The shape of a thinner peak is lost among the errors.
 const LEAST_MEASURED_DEPTH: f64 = 5.0;
 /// A mate that is shorter than k places no read. But a smaller k than this loses more than such mates gain.
@@ -124,9 +126,11 @@ impl Choice<'_> {
 
     /// Any real library has stretches that are read too thinly for a great k, and that no pair spans. A round at a small k covers them
     /// best. But only unitigs of at least the last k are carried, and among subgenomes and repeats a small k makes none so long.
-    /// Piles do as well there as any round does, for far less.
+    /// Nor does it among many alleles. Piles do as well there as any round does, for far less, unless the whole sample is thin.
     fn rounds_with_pairs(&self, guess: Guess, k: usize) -> Vec<RoundSpec> {
-        if guess.is_mostly_unique(self.facts) && k >= GAP_FILLING_K + LEAST_RISE {
+        let has_many_alleles = guess.heterozygosity(self.facts) * k as f64 >= MANY_SITES_PER_KMER;
+        let needs_piles = has_many_alleles && !is_thin(self.round(k).copy_tenths);
+        if guess.is_mostly_unique(self.facts) && k >= GAP_FILLING_K + LEAST_RISE && !needs_piles {
             return vec![self.round(GAP_FILLING_K), self.with_gaps_filled(self.round(k))];
         }
         // What is just too deep for a pile must be deep enough for the graph.

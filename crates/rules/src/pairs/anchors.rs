@@ -227,6 +227,12 @@ impl PairRules {
         self.copy_tenths * read_len < LEAST_AMPLE_TENTHS * self.kmers_per_read && !self.may_be_heterozygous
     }
 
+    /// Whether a short unitig of one copy could be so deep. Its depth is then no sign of a repeat.
+    #[inline]
+    pub(super) fn may_be_deep_by_chance(&self, unitig: Coverage) -> bool {
+        self.depth(unitig) <= DEEPEST_BY_CHANCE && self.is_thin_and_inbred()
+    }
+
     /// The coverage that a unitig would have without GC bias, given how many of its bases are G or C. Every rule that
     /// judges a depth takes this, and only the counts that are written are the true ones.
     #[inline]
@@ -251,7 +257,7 @@ impl PairRules {
         let least = LEAST_ANCHOR_KMERS.max(of_alleles);
         let least = match self.depth(unitig) {
             depth if !depth.is_deep() => least,
-            depth if depth <= DEEPEST_BY_CHANCE && self.is_thin_and_inbred() => LEAST_DEEPISH_ANCHOR_KMERS,
+            _ if self.may_be_deep_by_chance(unitig) => LEAST_DEEPISH_ANCHOR_KMERS,
             _ => LEAST_DEEP_ANCHOR_KMERS,
         };
         unitig.kmers >= least

@@ -53,9 +53,9 @@ pub const MOST_MISMATCHES: usize = 4;
 pub const LONGEST_DIP: usize = 128;
 /// A *long* dip has more unconfirmed bases than this. A mate votes only after its first seed, so it confirms that many afterwards.
 const LONGEST_SHORT_DIP: usize = SEED;
-/// The most bases of a long dip that may be written before an anchor. Some are wrong as often as a base of a read is, so none is written
-/// where [spans](super::spans) can close the gap from both sides.
-const MOST_UNCONFIRMED_WRITTEN: usize = SEED + 4;
+/// The most bases of a long dip that may be written before an anchor. Some are wrong as often as a base of a read is, so an extension writes
+/// none where [spans](super::spans) can close the gap from both sides.
+pub(super) const MOST_UNCONFIRMED_WRITTEN: usize = SEED + 4;
 /// The last read leads into an anchor only if so many of the anchor's first bases are confirmed,
 const LEAST_CONFIRMED_IN_ANCHOR: usize = SEED;
 /// and a mate only if so many of its own are. The halves of a chimeric fragment have fewer in common.
@@ -143,7 +143,7 @@ impl PairRules {
         let odds = self.odds_of_one_copy(anchors);
         let is_one_allele = anchors.kmers <= 5 * self.k as u64 / 4 && self.depth(anchors) < Depth::OF_BOTH_HAPLOTYPES;
         Caller {
-            is_deep: self.depth(anchors).is_deep(),
+            is_deep: self.depth(anchors).is_deep() && !(self.is_short(anchors) && self.may_be_deep_by_chance(anchors)),
             expects_alleles: self.expects_alleles(anchors.has_alleles) && odds >= 0,
             expects_minor_variants: self.expects_minor_variants(anchors),
             is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT && !is_one_allele,
@@ -348,5 +348,23 @@ impl Stop {
     /// Whether an extension of `len` bases that ended for this reason replaces an earlier one of the same end.
     pub fn replaces(self, len: usize, earlier_len: usize) -> bool {
         len >= earlier_len || self != Self::OutOfReads
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+    use crate::pairs::DepthSurvey;
+
+    #[test]
+    fn in_thin_reads_twice_the_depth_of_a_short_anchor_is_no_sign_of_a_repeat() {
+        let call = |(copy, kmers, copies): (u64, u64, u64)| {
+            let rules = DepthSurvey::new(Some(10 * copy)).rules(&Options::DEFAULT, 61, |k| 151 - k as u64);
+            let caller = rules.caller(Coverage::new(kmers, kmers * copy * copies));
+            caller.call([3, 2, 0, 0], || [3, 2, 0, 0], &[0, 1, 2][..], &caller.reach(3))
+        };
+        assert_eq!(call((7, 110, 2)), Call::Stop(Stop::Disagreement));
+        assert_eq!([(7, 110, 3), (7, 130, 2), (20, 110, 2)].map(call), [Call::Stop(Stop::Repeat); 3]);
     }
 }

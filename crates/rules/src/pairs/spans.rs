@@ -11,7 +11,7 @@
 //!
 //! `journal/thin-samples.md` has the figures.
 
-use super::consensus::Stop;
+use super::consensus::{MOST_UNCONFIRMED_WRITTEN, Stop};
 use super::tips::{Overlap, Tip};
 use super::{Inserts, PairRules, Placement, Role};
 use crate::{Coverage, UnitigEnd};
@@ -103,7 +103,8 @@ impl PairRules {
     /// The overlap of two open ends that have these spans to each other, as the first sees it. They are without copies. The two
     /// `are_of_chains` if the other end of each anchor is joined.
     ///
-    /// Unless the genome is mostly unique, no base of the join rests on one read of one side.
+    /// Unless the genome is mostly unique, a base of the join may rest on one read of one side only between chains that end in long anchors.
+    /// Elsewhere that read is too often a stray, and the join adds little.
     pub fn spanned_overlap(
         &self,
         inserts: &Inserts,
@@ -111,16 +112,20 @@ impl PairRules {
         are_of_chains: bool,
         spans: &[Span],
     ) -> Option<Overlap> {
-        let has_short_anchor = !are_of_chains && one.of_anchor.min(other.of_anchor) <= 2 * self.k;
+        let has_short_anchor = one.of_anchor.min(other.of_anchor) <= 2 * self.k;
         let suits = |&len: &usize| {
             let (gap, allowed) = (one.gap_to(other, len), (len / BASES_PER_MISMATCH).min(MOST_MISMATCHES));
             let fitting = || spans.iter().filter(|span| inserts.allows(span.in_anchors() + gap)).count();
             one.laid_over(other, len).filter(|(a, b)| a != b).nth(allowed).is_none()
-                && fitting() >= if has_short_anchor { SURE_FRAGMENTS } else { 1 }
+                && fitting() >= if has_short_anchor && !are_of_chains { SURE_FRAGMENTS } else { 1 }
         };
         let mut lens = (LEAST_OVERLAP..=one.bases.len().min(other.bases.len())).filter(suits);
         let len = lens.next().filter(|_| [one.stop, other.stop] == [Stop::OutOfReads; 2] && lens.next().is_none())?;
-        let most_unsure = if self.is_mostly_unique { usize::MAX } else { 0 };
+        let most_unsure = match self.is_mostly_unique {
+            true => usize::MAX,
+            false if are_of_chains && !has_short_anchor => MOST_UNCONFIRMED_WRITTEN,
+            false => 0,
+        };
         Some(self.splice([one, other], len, most_unsure)).filter(|it| it.is_enough)
     }
 
@@ -169,6 +174,10 @@ mod tests {
     /// Whether two anchors of 100 bases are joined rightly across a gap, if their extensions overlap by 12 bases. The first is not sure
     /// of its last `unsure`. Inserts have 300 to 500 bases.
     fn is_joined(k: usize, gap: usize, unsure: usize, spans: &[Span]) -> bool {
+        is_joined_as(false, k, gap, unsure, spans)
+    }
+
+    fn is_joined_as(are_of_chains: bool, k: usize, gap: usize, unsure: usize, spans: &[Span]) -> bool {
         let mut rng = fastrand::Rng::with_seed(1);
         let genome = Vec::from_iter((0..200 + gap).map(|_| rng.u8(..4)));
         let one = Tip::for_test(0, &genome[..160], 60 - unsure);
@@ -176,7 +185,7 @@ mod tests {
         let (ranges, sizes) = (vec![300..=500], Spectrum::default());
         let inserts =
             Inserts { ranges, longest: 500, inward_percent: 100, found_percent: 100, sizes, quartiles: [400; 3] };
-        let overlap = rules(k).spanned_overlap(&inserts, [&one, &other], false, spans);
+        let overlap = rules(k).spanned_overlap(&inserts, [&one, &other], are_of_chains, spans);
         overlap.inspect(|it| assert_eq!(it.between, genome[100..100 + gap])).is_some()
     }
 
@@ -188,6 +197,12 @@ mod tests {
     #[test]
     fn no_base_of_a_join_rests_on_one_read() {
         assert_eq!([12, 13].map(|unsure| is_joined(41, 80, unsure, &[span(1, [150, 150])])), [true, false]);
+    }
+
+    #[test]
+    fn twenty_bases_may_rest_on_one_read_between_chains_that_end_in_long_anchors() {
+        let is_joined = |(k, unsure)| is_joined_as(true, k, 80, unsure, &[span(1, [150, 150])]);
+        assert_eq!([(41, 32), (41, 33), (61, 12), (61, 13)].map(is_joined), [true, false, true, false]);
     }
 
     #[test]

@@ -458,6 +458,22 @@ fn thin_stretches_of_a_genome_of_repeats_are_written() {
 }
 
 #[test]
+fn both_alleles_are_written_in_the_thin_stretches_of_a_very_heterozygous_genome() {
+    let (mut sample, mut thin) = (Sample::new(1), Vec::new());
+    let genome = sample.random(150_000);
+    for haplotype in [sample.mutated(&genome, 125), genome] {
+        for start in (0..140_000).step_by(20_000) {
+            sample.read_from(&haplotype[start..], 17_000, 30);
+            sample.read_from(&haplotype[start + 17_000..], 3000, 9);
+            thin.push(haplotype[start + 17_500..][..2500].to_owned());
+        }
+    }
+    sample.assemble_like_reference("");
+    let found = share_found(&thin, &sample.written());
+    assert!(found > 0.99, "{found}");
+}
+
+#[test]
 fn thin_stretches_are_written_from_single_reads() {
     let mut sample = Sample::new(7);
     let (blocks, thin) = ([(); 11].map(|()| sample.random(5000)), [(); 10].map(|()| sample.random(2000)));
