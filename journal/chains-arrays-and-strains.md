@@ -1,5 +1,7 @@
 # Spans of whole chains, arrays that lost a unit, and a second strain
 
+**[Later rules](piles-for-alleles.md) mend the third awkward set, and lengthen the contigs of deep.**
+
 Scores are genome covered / exact auNG / cuts a Mb, of one run. The trials were switches in a patched copy of the reference, which was not committed.
 *Deep*, *genes* and *wheat* are the samples of [thin samples](thin-samples.md), at 12 Mb.
 
