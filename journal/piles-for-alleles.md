@@ -72,10 +72,10 @@ Two of five traced faults in one sample were false joins by a single span, from 
 |---|---|---|
 | `a0476b4d` | 16,441 | 2.6 |
 | Before | 17,161 | 2.3 |
-| One fragment joins short anchors of chains only in thin reads | 16,885 | 1.9 |
-| **That, and in ample reads only anchors of 256 bases** | **16,854** | **1.8** |
+| **One fragment joins short anchors of chains only in thin reads** | **16,885** | **1.9** |
+| That, and in ample reads only anchors of 256 bases | 16,854 | 1.8 |
 
-These samples chose the rule. The two real genomes score as before. `4f0f696` had about 1.0 on other samples, so [the bug](bugs/patchy-library-gets-more-wrong-bases-than-before.md) stays open.
+The last row, in the commit "Ask two fragments for a join of short anchors in ample reads", cost a tagmented bacterium 5% of its auNG, and its test failed. These samples chose the rule. The two real genomes score as before. `4f0f696` had about 1.0 on other samples, so [the bug](bugs/patchy-library-gets-more-wrong-bases-than-before.md) stays open.
 Of the seven other faults in two samples, six are wrong bases within an anchor, so they are already in the graph. A fragment's two mates and their duplicates count up to four times there, and the table counts reads, not fragments.
 
 ## One model for the guess

@@ -12,7 +12,7 @@
 //! `journal/thin-samples.md` has the figures.
 
 use super::consensus::{MOST_UNCONFIRMED_WRITTEN, Stop};
-use super::tips::{Overlap, TIP_CONTEXT, Tip};
+use super::tips::{Overlap, Tip};
 use super::{Inserts, PairRules, Placement, Role};
 use crate::{Coverage, UnitigEnd};
 
@@ -22,7 +22,7 @@ const LEAST_OVERLAP: usize = 8;
 const BASES_PER_MISMATCH: usize = 20;
 const MOST_MISMATCHES: usize = 2;
 /// An error can put a read into a short anchor of another copy. So it takes so many fragments to undo a join by one, and to
-/// join one that is alone. In ample reads, which have more such errors, it takes as many to join any that is shorter than [`TIP_CONTEXT`].
+/// join one, unless it ends a chain and the reads are thin.
 const SURE_FRAGMENTS: usize = 2;
 
 /// A pair whose reads point out of the ends of two anchors, as one of those sees it. Spans that are equal are copies of one fragment.
@@ -113,10 +113,7 @@ impl PairRules {
         spans: &[Span],
     ) -> Option<Overlap> {
         let has_short_anchor = one.of_anchor.min(other.of_anchor) <= 2 * self.k;
-        let trusts_one = match self.is_thin_and_inbred() {
-            true => are_of_chains || !has_short_anchor,
-            false => one.of_anchor.min(other.of_anchor) == TIP_CONTEXT,
-        };
+        let trusts_one = !has_short_anchor || are_of_chains && self.is_thin_and_inbred();
         let suits = |&len: &usize| {
             let (gap, allowed) = (one.gap_to(other, len), (len / BASES_PER_MISMATCH).min(MOST_MISMATCHES));
             let fitting = || spans.iter().filter(|span| inserts.allows(span.in_anchors() + gap)).count();
@@ -175,23 +172,21 @@ mod tests {
         Span { neighbour: UnitigEnd::both(neighbour)[1], distances }
     }
 
-    fn inserts() -> Inserts {
-        let (ranges, sizes) = (vec![300..=500], Spectrum::default());
-        Inserts { ranges, longest: 500, inward_percent: 100, found_percent: 100, sizes, quartiles: [400; 3] }
-    }
-
     /// Whether two anchors of 100 bases are joined rightly across a gap, if their extensions overlap by 12 bases. The first is not sure
     /// of its last `unsure`. Inserts have 300 to 500 bases.
     fn is_joined(k: usize, gap: usize, unsure: usize, spans: &[Span]) -> bool {
-        is_joined_as(false, k, gap, unsure, spans)
+        is_joined_by(rules(k), false, gap, unsure, spans)
     }
 
-    fn is_joined_as(are_of_chains: bool, k: usize, gap: usize, unsure: usize, spans: &[Span]) -> bool {
+    fn is_joined_by(rules: PairRules, are_of_chains: bool, gap: usize, unsure: usize, spans: &[Span]) -> bool {
         let mut rng = fastrand::Rng::with_seed(1);
         let genome = Vec::from_iter((0..200 + gap).map(|_| rng.u8(..4)));
         let one = Tip::for_test(0, &genome[..160], 60 - unsure);
         let other = Tip::for_test(1, &Vec::from_iter(reversed(&genome[148..])), gap - 48);
-        let overlap = rules(k).spanned_overlap(&inserts(), [&one, &other], are_of_chains, spans);
+        let (ranges, sizes) = (vec![300..=500], Spectrum::default());
+        let inserts =
+            Inserts { ranges, longest: 500, inward_percent: 100, found_percent: 100, sizes, quartiles: [400; 3] };
+        let overlap = rules.spanned_overlap(&inserts, [&one, &other], are_of_chains, spans);
         overlap.inspect(|it| assert_eq!(it.between, genome[100..100 + gap])).is_some()
     }
 
@@ -207,7 +202,7 @@ mod tests {
 
     #[test]
     fn twenty_bases_may_rest_on_one_read_between_chains_that_end_in_long_anchors() {
-        let is_joined = |(k, unsure)| is_joined_as(true, k, 80, unsure, &[span(1, [150, 150])]);
+        let is_joined = |(k, unsure)| is_joined_by(rules(k), true, 80, unsure, &[span(1, [150, 150])]);
         assert_eq!([(41, 32), (41, 33), (61, 12), (61, 13)].map(is_joined), [true, false, true, false]);
     }
 
@@ -221,17 +216,12 @@ mod tests {
     }
 
     #[test]
-    fn in_ample_reads_one_fragment_joins_only_anchors_that_fill_their_tips() {
-        let rules = DepthSurvey::new(Some(200)).rules(&Options::DEFAULT, 41, |k| 151 - k as u64);
+    fn one_fragment_joins_the_short_anchors_of_chains_only_in_thin_reads() {
         let spans = [span(1, [130, 130]), span(1, [120, 150])];
-        let is_joined = |(of_anchor, count): (usize, usize)| {
-            let mut rng = fastrand::Rng::with_seed(1);
-            let genome = Vec::from_iter((0..2 * of_anchor + 100).map(|_| rng.u8(..4)));
-            let tip = |id, bases: &[u8]| Tip { of_anchor, ..Tip::for_test(id, &bases[..of_anchor + 60], 60) };
-            let tips = [&tip(0, &genome), &tip(1, &Vec::from_iter(reversed(&genome)))];
-            rules.spanned_overlap(&inserts(), tips, true, &spans[..count]).is_some()
+        let is_joined = |(copy_tenths, count): (u64, usize)| {
+            is_joined_by(PairRules { copy_tenths, ..rules(61) }, true, 120, 0, &spans[..count])
         };
-        assert_eq!([(255, 1), (255, 2), (256, 1)].map(is_joined), [false, true, true]);
+        assert_eq!([(70, 1), (200, 1), (200, 2)].map(is_joined), [true, false, true]);
     }
 
     #[test]
