@@ -468,7 +468,8 @@ fn both_alleles_are_written_in_the_thin_stretches_of_a_very_heterozygous_genome(
             thin.push(haplotype[start + 17_500..][..2500].to_owned());
         }
     }
-    sample.assemble_like_reference("");
+    let run = sample.assemble_like_reference("");
+    assert_eq!(run["rounds"].as_array().unwrap().len(), 1, "alleles cut a round at a small k into pieces");
     let found = share_found(&thin, &sample.written());
     assert!(found > 0.99, "{found}");
 }
