@@ -120,6 +120,9 @@ The gain was luck, and the first rule hides a lossy host from the leader, who do
 | 41031448 | The job succeeds, but a node is refused as left over | Seven of nine nodes lose their disks while the other two are paused, and [draw a new job](node-is-refused-by-a-job-that-was-drawn-anew.md) of the same files |
 | 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
 | 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |
+| 92001780 | A client's stop is refused, with the word that other nodes may be going on | The two nodes of a serving job are cut apart, and both publish. One reaches its pause limit 0.1 s after the cut is mended, and the stop meets that one. The judge expects no such refusal. No fix was tried |
+| 92006690 | A batch stays on two hosts, of which the judge counts only one | All five nodes lose power, one for good, and the others found two groups. The job pauses and asks for `--gone`. One holder seems to be starting or ending for 45 s, and no third copy is made. It was not traced further |
+| 93000002, 93000022, with a sick host | A host that has recovered is not back within the 60 s that the script waits | It was left out three times for its thin link, the last just before it recovered. By reading, it then stays out for two minutes, since each stay doubles |
 | 31100617, 31100859 | A lossy host is left out after 11 and 15 s, where 10 are allowed | One of its links is given a new connection first |
 | 31100833, 31100821, 31100892 | A host that has recovered is not back within a minute | In the first, it had been left out three times, and its quarantine had grown. The others were not traced |
 
@@ -155,6 +158,10 @@ At `a13c4aef`, 3 of the 50,000 from 61000000 failed, in the same mix as those fr
 At `b1ce01fc`, 2 of the 600 runs with racks from 71000000 failed: 71000114 and 71000551. In both, several hosts are replaced, the job asks for `--gone`, and the simulated user does not give it. By reading, that is [the cost of a fix](spares-and-one-dead-host-split-a-stream-job.md), as in 61100380. `spares_for_two_of_five_hosts_resume_a_stream_job` scripts it.
 
 At `7bb1acde`, 3 of 49,000 from 73000000 failed, none with a wrong result. All three are above. So are the 4 of 50,000 from 75000000 that failed at `20f6f470`, again with no wrong result.
+
+Just before `e9ce7432`, which differs only in rules for HiFi, **2 of the 20,000 from 92000000 failed,** with no wrong result and no lost read. They were 10,000 with random faults, 4,000 with pairs, 3,000 with faults among the pairs,
+and 1,000 each with mate pairs, of evaluations and of series of jobs. From 93000000, all 60 seeds with a connection that stalls for 10 s passed, and 38 of the 40 of `a_sick_host_is_named_and_left_out_until_it_recovers`.
+All four failures are above. None was run on an earlier build, and none has a test that is expected to fail.
 
 **Test.** `rare_seeds_are_expected_to_fail`, the scripts in `rare_causes.rs`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes was at first only named at the end of a run. That failed no test, since any change of timing can bring it about.
