@@ -91,3 +91,28 @@ What is left has no single cause. These are the seconds that 16,000 files add, f
 | Describing 8,000 lanes' inserts, and listing them in the results | 0.6 |
 
 Twice would leave 1 s for all of that. It would take one open for all looks, a list that is written once, and stamps by the readers alone. More threads do not help.
+
+## The third look
+
+`bench/way-in` ran three times on 32 quiet cores, with `a0476b4d` in turn for the files. **The files miss their aim, and bzip2 meets it in one run of three.**
+
+| | Runs | Aim |
+|---|---|---|
+| Seconds from two files, on 6 threads | 1.10, 0.98, 1.16 | |
+| From 16,000 | 4.56, 4.10, 4.72, which is 4.1 to 4.2 times as long | Twice |
+| The same with `a0476b4d` | 47, 51, 57, which is 42 to 48 times | |
+| On 32 threads, where two take 0.7 to 0.8 | 4.27, 3.85, 4.24 | |
+| Ingest of the bzip2 pair on one node | 11.3, 11.3, 11.7 | |
+| Times as fast on eight | 6.6, 5.2, 5.3 | 6 |
+| CPU seconds of those eight | 12.5, 13.8, 14.8 | |
+| Eight copies of `bzip2 -d`, over one | 7.7, 7.7, 5.8 | |
+
+**bzip2** was not changed, so its earlier 2.4 came from the machine. Eight decoders take 10 to 25% more CPU time than one, which allows 6.4 to 7.3, and they are busy for 80 to 91% of the time.
+
+**Many files** got one change: describing a lane's inserts no longer divides for each size that no read has. The ratio was 4.2 to 4.6 before, so the gain is about the noise. A profile with call stacks confirmed the table above.
+
+- A guarded open takes about 13 system calls. Each file is opened seven times by the command, twice by every node for its stamp, and about four times by its reader.
+- The kernel had 46% of all samples, and 11% were in its spin locks, so more threads do not help.
+- The aim leaves 65 microseconds for each file, and the job takes 210.
+
+One open for all looks would change how the command decides that a file is the one that was meant, and stamps by the readers alone would change what a node knows after a loss. Neither was built.

@@ -26,6 +26,7 @@ That build still kept batches in memory, which was worth about 1% of the first r
 
 In 2G the scatter and the extension pay 37 CPU seconds for [moving fewer bytes](bytes-on-the-disk.md), which buys nothing where the state is in memory.
 On the capped disk (`bench/capped-disk 8G 500 48G`) the eight nodes read 80 GB and wrote 52, which is 4.9 bytes a base, and 264 s at that speed.
+[Later runs](an-accession-on-one-host.md) took a fifth less time for nearly the same bytes.
 Scratch was 3.6 and 7.9 bytes in earlier builds. `7ac1799a` has 4.0 too, and equals this build in the least memory on another sample. At 455M the recruits have grown from 1.04 to 1.34; I did not find which change did that.
 
 ## The ten largest items beside their limits

@@ -47,6 +47,8 @@ Plain text took 1.7 to 1.9 times as long, which is 0.5 s for 0.27 from memory, w
 - **zstd** asks for the rest of a slice's last frame at once, by the size of the frame before it, and has slices of about four frames. Half a frame in each is still fetched only to be searched.
   My first version took that size from the file's first frame, so that every node read the head of every file.
 
+Three later runs on quiet cores gave 1.30, 1.61 and 1.56 for plain text, 1.03 to 1.07 for gzip, and 1.05 to 1.12 for zstd. Plain text took 0.36 to 0.39 s for 0.24 to 0.28, which is 7 GB a second against files in memory. Nothing had been changed.
+
 URLs now run under the simulator's faults, and in three tests of real processes: a lost host, a resume, and an object that is replaced before the resume. Those found no bug.
 
 ## Wrong guesses
