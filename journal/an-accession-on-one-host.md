@@ -43,7 +43,7 @@ Between hosts the charge stays. There three filtered lookups would send about 38
 
 ## What stands in the way of 4 and 7 bytes
 
-One node at 100 Mb moves 4.00 bytes a base in 455M, and 9.1 in 197M. It kept no index before, so nothing has changed for it.
+One node at 100 Mb moves 4.00 bytes a base in 455M, and 9.1 in 197M. That is a build from just before `e237d1ee`. One node kept no index then either.
 
 | Data | 455M | 197M | Why it stays |
 |---|---|---|---|
@@ -51,9 +51,9 @@ One node at 100 Mb moves 4.00 bytes a base in 455M, and 9.1 in 197M. It kept no 
 | Recruited reads | 1.34 | 1.58 | They take 0.39, are written once, and are read by each of three passes. The first pass's lookups evict the rest of them |
 | Super-k-mers | 0.28 | 0.63 | They are coded already |
 | Extensions and connections | 0 | 1.69 | They and the graph take 165 MB of a pool of about 100, and are read 16 and 20 times |
-| All else | 0.43 | 3.0 | Some 35 containers, none over 0.2. Most are written once and read once |
+| All else | 0.43 | 3.0 | Some 35 containers, none over 0.25. Most are written once and read once |
 
-The first three rows alone are 4.4 in 197M. To reach 7, both the lists of the ends and a sixth of all else would have to go, and the pool has no room for either.
+The first three rows alone are 4.4 in 197M. To reach 7, both the lists of the ends and a seventh of all else would have to go, and the pool has no room for either.
 
 These were weighed, and not built:
 
