@@ -1,7 +1,7 @@
 # Piles for a heterozygous genome, the last joins of thin samples, and one model for the guess
 
 Scores are genome covered / exact auNG / cuts a Mb, of one run. *Deep*, *genes* and *wheat* are the samples of [thin samples](thin-samples.md).
-The commit "Try further rules for spans, thin anchors and piles behind switches" keeps the trials. The census, the overlaps without a span and the model were scripts, which were not committed.
+The commit `9b9c0dde` keeps the trials. The census, the overlaps without a span and the model were scripts, which were not committed.
 
 ## The alleles that an awkward set lost
 
@@ -63,6 +63,7 @@ The first bold rule lowers the cuts because such an anchor's disagreement then s
 
 That is 3.5 points and 1.29 times, with as many cuts. Seeds differ: the rules before had 1.24 times here and 1.21 on another, so the gain is 4%, and no cut is to spare.
 The bases on one read cost genes about 1.4 cuts a Mb, for 5% of auNG. Wheat at 8 Mb has 11 cuts before and after, where `a0476b4d` has 8.8 and three quarters of the auNG.
+On seed 280001, 20 Mb of genes score 99.0 / 23,728 / 8.9 with 4 long switches, for 98.8 / 16,115 / 10.0 and 12 with `a0476b4d`.
 
 ## The even PCR library
 
@@ -75,7 +76,7 @@ Two of five traced faults in one sample were false joins by a single span, from 
 | **One fragment joins short anchors of chains only in thin reads** | **16,885** | **1.9** |
 | That, and in ample reads only anchors of 256 bases | 16,854 | 1.8 |
 
-The last row, in the commit "Ask two fragments for a join of short anchors in ample reads", cost a tagmented bacterium 5% of its auNG, and its test failed. These samples chose the rule. The two real genomes score as before. `4f0f696` had about 1.0 on other samples, so [the bug](bugs/patchy-library-gets-more-wrong-bases-than-before.md) stays open.
+The last row, in `654ed9ec`, cost a tagmented bacterium 5% of its auNG, and its test failed. These samples chose the rule. The two real genomes score as before. `4f0f696` had about 1.0 on other samples, so [the bug](bugs/patchy-library-gets-more-wrong-bases-than-before.md) stays open.
 Of the seven other faults in two samples, six are wrong bases within an anchor, so they are already in the graph. A fragment's two mates and their duplicates count up to four times there, and the table counts reads, not fragments.
 
 ## One model for the guess
@@ -98,3 +99,20 @@ So no limit keeps the tetraploids apart and the hybrid together. Only the shape 
 
 It still has 99.5 kb and three misassemblies against a reference of another strain. One is a contig that runs from near the reference's end into 17 kb that the reference lacks, and one skips 36 kb with an overlap of four bases, as a missing prophage would.
 The third crosses a repeat of 2,332 bases, by [the one fragment that links its sides](chains-arrays-and-strains.md#real-genomes). Without a reference of this isolate, none can be shown to be false. No rule above changes any.
+
+## Awkward and ordinary samples
+
+Each cell has `a0476b4d` and then the final rules. The first seed showed the cause, and the others are fresh.
+
+| Seed | Lost k-mers in a million | Lost alleles, at most 250 | Junk | Wrong k-mers | Right sizes | NG50 |
+|---|---|---|---|---|---|---|
+| 270133 | 14, 11 | 249, 193 | 3,521, 3,487 | 196, 195 | 46, 46 | 49,855, 55,115 |
+| 280001 | 6, 5 | **302, 299** | 2,532, 2,481 | 155, 153 | 46, 46 | 49,710, 53,818 |
+| 280002 | 8, 7 | 203, 82 | 2,768, 2,812 | 115, 130 | 48, 48 | 52,165, 61,021 |
+| 280003 | 4, 5 | 142, 136 | 2,379, 2,380 | 106, 107 | 46, 46 | 56,243, 60,075 |
+
+Both programs fail on seed 280001 and pass on the others. Its worst samples are a diploid of 0.1% with an array and a hexaploid, both beside a deep circle, and neither is one that gets piles by the new rule. They were not traced.
+Seed 280002 has 13% more wrong k-mers than with `a0476b4d`, which was not traced either.
+
+Of the ten ordinary samples of seed 280001, nine hold with both programs. The one with satellites has 3.8 cuts a Mb with both, where 3 are allowed, and now draws a warning. The thin one goes from 90.3 / 8,034 / 8.4 to 92.5 / 10,598 / 7.8.
+The heterozygous one has 0.3% less auNG, and the other seven score the same.
