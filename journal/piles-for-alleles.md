@@ -114,5 +114,5 @@ Each cell has `a0476b4d` and then the final rules. The first seed showed the cau
 Both programs fail on seed 280001 and pass on the others. Its worst samples are a diploid of 0.1% with an array and a hexaploid, both beside a deep circle, and neither is one that gets piles by the new rule. They were not traced.
 Seed 280002 has 13% more wrong k-mers than with `a0476b4d`, which was not traced either.
 
-Of the ten ordinary samples of seed 280001, nine hold with both programs. The one with satellites has 3.8 cuts a Mb with both, where 3 are allowed, and now draws a warning. The thin one goes from 90.3 / 8,034 / 8.4 to 92.5 / 10,598 / 7.8.
+Of the ten ordinary samples of seed 280001, nine hold with both programs. The one with satellites has 3.8 cuts a Mb with both, where 3 are allowed, and now draws `mixed-individuals`, which is false. It did so before these rules too, but not with `a0476b4d`. That is open. The thin one goes from 90.3 / 8,034 / 8.4 to 92.5 / 10,598 / 7.8.
 The heterozygous one has 0.3% less auNG, and the other seven score the same.
