@@ -42,6 +42,9 @@ The library is no longer part of the key, since a tester found that duplicates a
 **It has a price.** With HindIII, true neighbours share pixels too, and an inbred `cereal` has up to 6 points less in order. Pixels of 512 bases won 3 of those back on five cases, but put 0.07 more wrong with DpnII.
 Pixels of 2 kb had 0.64 wrong for 0.87, and 3 points less in order. `contacts.pairs` has 5% fewer lines with DpnII and 17% with HindIII.
 
+The simulator's genome of 36 kb then had no class of distances with the 50 contacts that measure the decay, and so no joins, which its test of coverage saw. A class now also counts if it has half of the fullest one's.
+That changes nothing once any has 100. Of 30 such genomes, 20 had joins before, none with pixels, and 23 now.
+
 ## What was then left, and each rule by itself
 
 | Trace | Rule | Without it | With it |

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// Distances are tallied in classes, two for each doubling.
 const CLASSES: usize = 80;
-/// A class with fewer contacts is not measured.
+/// A class with fewer contacts is not measured, unless it has half of those of the fullest, as in a genome of a few pixels.
 const LEAST_CONTACTS: u64 = 50;
 /// One bit of a [gain](Window::gain).
 pub(super) const BIT: i64 = 1 << 12;
@@ -70,16 +70,17 @@ impl Decay {
     /// Takes tallies for sequences of `len` in all, each with the factors by which its contacts and its areas count. Beyond what
     /// they show, contacts are taken to fall in inverse proportion to the distance. They never rise with it.
     pub fn new(tallies: [(&Distances, [f64; 2]); 2], len: u64, nearest: u64) -> Self {
+        let seen = |class: usize| tallies.iter().map(|it| it.0.contacts[class]).sum::<u64>();
+        let least = (0..CLASSES).map(seen).max().unwrap_or(0).div_ceil(2).clamp(1, LEAST_CONTACTS);
         let mut rates = vec![None; CLASSES];
         for (class, rate) in rates.iter_mut().enumerate().skip(class_of(nearest) + 1) {
-            let [mut seen, mut contacts, mut area] = [0.0; 3];
+            let [mut contacts, mut area] = [0.0; 2];
             for (tally, [per_contact, per_area]) in tallies {
-                seen += tally.contacts[class] as f64;
                 contacts += per_contact * tally.contacts[class] as f64;
                 area += per_area * tally.areas[class] as f64 / 2.0;
             }
             let width = (start_of(class + 1) - start_of(class)) as f64;
-            *rate = (seen >= LEAST_CONTACTS as f64 && area > 0.1 * len as f64 * width).then(|| contacts / area);
+            *rate = (seen(class) >= least && area > 0.1 * len as f64 * width).then(|| contacts / area);
         }
         let first = rates.iter().position(Option::is_some).unwrap_or(CLASSES);
         let mut last = rates.get(first).copied().flatten().unwrap_or(0.0);
