@@ -19,7 +19,7 @@ use super::{Contact, Position};
 /// Closer mates are mostly of fragments that were not cut, or not ligated to another.
 pub const NEAREST: u64 = 1000;
 /// The side of a pixel, in bases.
-const PIXEL: u64 = 1 << 10;
+const PIXEL: u64 = 1 << 9;
 /// No seed is taken from beyond so many bases of a mate.
 const USED_BASES: usize = 256;
 /// The seeds of a mate that are looked up lie at least this percentage of their length apart.
