@@ -11,13 +11,13 @@ These chose the rules. Sets grew during the work, so compare only within a table
 
 | 16 cases each | `e237d1ee` | Over 1% wrong; worst | Now | Over 1% wrong; worst |
 |---|---|---|---|---|
-| Pairs, ordinary | 78.3/64.1/1.23 | 6; 5.5 | **81.5/66.8/0.40** | 0; 0.9 |
-| Pairs, hard | 54.0/43.0/3.51 | 9; 18.1 | **63.3/47.1/0.61** | 2; 2.7 |
+| Pairs, ordinary | 78.3/64.1/1.23 | 6; 5.5 | **81.3/66.8/0.42** | 0; 0.9 |
+| Pairs, hard | 54.0/43.0/3.51 | 9; 18.1 | **63.6/49.3/0.78** | 2; 5.1 |
 | HiFi, ordinary | 98.4/97.1/0.02 | 0; 0.3 | 98.7/98.1/0.02 | 0; 0.3 |
-| HiFi, hard | 93.7/92.9/4.04 | 2; 47.5 | **98.0/97.5/0.01** | 0; 0.2 |
-| Yeast, cut in 7 ways | 60.9/60.5/0.59 | 2; 2.3 | 59.9/59.5/**0** | 0; 0 |
-| One heterozygous `plant` from pairs, with 40x of HindIII | 75.5/60.3/8.99 | | 83.0/62.7/0.78 | |
-| 270 Mb of short contigs in several regions, as positions alone | 88.4/77.4/0.02 | | 92.5/81.2/0.02 | |
+| HiFi, hard | 93.7/92.9/4.04 | 2; 47.5 | **97.9/97.4/0.01** | 0; 0.2 |
+| Yeast, cut in 7 ways | 60.9/60.5/0.59 | 2; 2.3 | 59.4/59.0/0.02 | 0; 0.2 |
+| One heterozygous `plant` from pairs, with 40x of HindIII | 75.5/60.3/8.99 | | 83.8/69.0/0.71 | |
+| 270 Mb of short contigs in several regions, as positions alone | 88.4/77.4/0.02 | | 92.9/81.4/0.02 | |
 
 ## The cause: one pixel
 
@@ -27,7 +27,7 @@ Each had **19 to 99 contacts between one kilobase of its own and one of another 
 The contigs lack one copy of a repeat, or one allele, so the reads of that are placed in another copy. A fifth of a library's pairs have their mates side by side, and those are usually dropped.
 With one mate misplaced, all of them become contacts, at the least distance, and so with the greatest gain. HindIII has 16 times as many at each site as DpnII.
 
-**So all ligations between the same two kilobases now count once.** That replaces the rule for duplicates, and costs nothing. The decay is measured after it, so it needs no correction.
+**So all ligations between the same two bins of 512 bases now count once.** The trials below had bins of 1 kb. That replaces the rule for duplicates, and costs nothing. The decay is measured after it, so it needs no correction.
 The library is no longer part of the key, since a tester found that duplicates across the lanes of one library counted.
 
 | Contacts kept in a pixel, on the first two genomes | Pairs, ordinary | Pairs, hard | Yeast |
@@ -39,11 +39,18 @@ The library is no longer part of the key, since a tester found that duplicates a
 | None of a pixel between contigs that has over four | 83.8/68.9/0.50 | 67.3/52.0/0.95 | 0.26 wrong |
 | Two, in pixels of 4 kb | 83.8/68.6/0.38 | 70.7/52.5/0.86 | 0.26 wrong |
 
-**It has a price.** With HindIII, true neighbours share pixels too, and an inbred `cereal` has up to 6 points less in order. Pixels of 512 bases won 3 of those back on five cases, but put 0.07 more wrong with DpnII.
-Pixels of 2 kb had 0.64 wrong for 0.87, and 3 points less in order. `contacts.pairs` has 5% fewer lines with DpnII and 17% with HindIII.
+**It has a price.** With HindIII, true neighbours share pixels too, and an inbred `cereal` has up to 6 points less in order. Pixels of 2 kb had 0.64 wrong for 0.87, and 3 points less in order.
+`contacts.pairs` has about 3% fewer lines with DpnII and 14% with HindIII.
 
-The simulator's genome of 36 kb then had no class of distances with the 50 contacts that measure the decay, and so no joins, which its test of coverage saw. A class now also counts if it has half of the fullest one's.
-That changes nothing once any has 100. Of 30 such genomes, 20 had joins before, none with pixels, and 23 now.
+**Pixels of 1 kb were landed first (`2ee08daf`), and failed a test of the simulator.** Its genome of 36 kb had no class of distances with the 50 contacts that measure the decay, and so no joins.
+A class now also counts if it has half of the fullest one's, which changes nothing once any has 100. Its contigs of 3 kb still had too few pixels: 2 of 100 jobs made five joins, and with 512 bases 58 do.
+
+| Side of a pixel | Pairs, ordinary | Pairs, hard | Worst case | Yeast |
+|---|---|---|---|---|
+| 1 kb | 81.5/66.8/0.40 | 63.3/47.1/0.61 | 2.7 wrong | 59.9/59.5/0 |
+| 512 bases (kept) | 81.3/66.8/0.42 | 63.6/49.3/0.78 | 5.1 | 59.4/59.0/0.02 |
+
+So 1 kb is a little safer, and 512 a little better in order. Going back to 1 kb needs longer contigs in the simulator.
 
 ## What was then left, and each rule by itself
 
@@ -67,22 +74,22 @@ These genomes, of the seeds 8201 to 8204, and their libraries chose no rule. The
 
 | Hexaploid | Hi-C | Contigs of HiFi | Whole | Contigs of pairs |
 |---|---|---|---|---|
-| Inbred `plant`, 48 Mb | thresh's | 99.2/99.2/0 (the same) | 6 of 6 | 93.0/79.6/0.14 (92.9/79.9/0.20) |
-| | The yardstick's | 99.2/99.2/0 (the same) | 6 of 6 | 90.5/77.0/0.17 (90.8/78.1/0.24) |
-| | With HindIII | 99.2/99.2/0 (the same) | 6 of 6 | 84.1/70.5/0.15 (82.8/72.7/0.22) |
-| Heterozygous `plant`, 45 Mb | thresh's | 99.1/99.1/0 (the same) | 15 of 15 | 92.5/74.8/0.33 (91.7/73.7/0.54) |
-| | The yardstick's | 99.1/99.1/0 (the same) | 15 of 15 | 87.6/70.1/0.48 (86.4/69.1/1.03) |
-| | With HindIII | 99.1/99.1/0 (the same) | 15 of 15 | 77.7/57.4/0.61 (68.7/45.2/11.12) |
-| `cereal`, 45 Mb | thresh's | 99.2/97.7/0 (99.5/97.7/0) | 15 of 15 | 79.1/66.6/0.29 (79.0/64.1/0.43) |
-| | The yardstick's | 96.1/95.0/0 (97.4/96.2/0.19) | 13 of 15 | 75.7/64.0/0.29 (77.6/64.7/0.41) |
-| | With HindIII | 96.2/95.2/0 (96.2/89.0/0) | 13 of 15 | 71.8/56.6/0.33 (69.3/57.2/0.75) |
-| `cereal`, 60 Mb | thresh's | 98.4/97.3/0 (98.5/97.4/0) | 6 of 6 | 77.2/63.8/0.27 (77.2/65.2/0.42) |
-| | The yardstick's | 94.1/93.5/0 (92.2/91.5/0.10) | 4 of 6 | 68.7/58.4/0.33 (62.1/52.7/0.42) |
-| | With HindIII | 96.0/78.7/0 (92.0/91.4/0) | 5 of 6 | 65.4/51.5/0.13 (68.1/58.4/0.32) |
+| Inbred `plant`, 48 Mb | thresh's | 99.2/99.2/0 (the same) | 6 of 6 | 92.9/80.0/0.18 (92.9/79.9/0.20) |
+| | The yardstick's | 99.2/99.2/0 (the same) | 6 of 6 | 88.8/75.7/0.17 (90.8/78.1/0.24) |
+| | With HindIII | 99.2/99.2/0 (the same) | 6 of 6 | 84.7/72.3/0.19 (82.8/72.7/0.22) |
+| Heterozygous `plant`, 45 Mb | thresh's | 99.1/99.1/0 (the same) | 15 of 15 | 92.5/75.4/0.36 (91.7/73.7/0.54) |
+| | The yardstick's | 99.1/99.1/0 (the same) | 15 of 15 | 84.9/68.3/0.55 (86.4/69.1/1.03) |
+| | With HindIII | 99.1/99.1/0 (the same) | 15 of 15 | 77.9/61.6/0.65 (68.7/45.2/11.12) |
+| `cereal`, 45 Mb | thresh's | 99.2/97.7/0 (99.5/97.7/0) | 15 of 15 | 79.1/66.2/0.28 (79.0/64.1/0.43) |
+| | The yardstick's | 96.1/95.0/0 (97.4/96.2/0.19) | 13 of 15 | 75.8/63.9/0.28 (77.6/64.7/0.41) |
+| | With HindIII | 96.2/95.2/0 (96.2/89.0/0) | 13 of 15 | 71.1/57.5/0.33 (69.3/57.2/0.75) |
+| `cereal`, 60 Mb | thresh's | 98.4/97.3/0 (98.5/97.4/0) | 6 of 6 | 77.2/64.7/0.28 (77.2/65.2/0.42) |
+| | The yardstick's | 94.1/93.5/0 (92.2/91.5/0.10) | 4 of 6 | 66.4/56.1/0.29 (62.1/52.7/0.42) |
+| | With HindIII | 96.0/78.7/0 (92.0/91.4/0) | 5 of 6 | 71.1/57.9/0.12 (68.1/58.4/0.32) |
 
-Three other genomes with the harder HindIII went from 44.5/34.0/1.41 to 55.1/39.6/0.38 with pairs, and from 96.8/96.6/0.01 to 98.5/98.2/0.01 with HiFi.
+Three other genomes with the harder HindIII went from 44.5/34.0/1.41 to 58.2/41.2/0.48 with pairs, and from 96.8/96.6/0.01 to 98.5/98.2/0.01 with HiFi.
 
-The table is of the rules on saved contacts. `thresh scaffold` gave the same scores for the 45 Mb `cereal` with the yardstick's library, in 4.6 CPU s for the contigs of HiFi and 7.3 for those of pairs.
+The table is of the rules on saved contacts, which were binned by their seeds and not by the starts of their mates. With pixels of 1 kb, `thresh scaffold` gave the rules' scores for the 45 Mb `cereal` with the yardstick's library, in 4.6 CPU s for the contigs of HiFi and 7.3 for those of pairs.
 BWA alone would take about 2,330 for the former: 74 for its index, and 22.4 for the first hundredth of the pairs.
 
 | A `cereal` of 45 Mb (seed 8101), along a relative | thresh, 1 CPU s | RagTag with `-f 100 -e0` | Its CPU s |
@@ -100,7 +107,8 @@ BWA alone would take about 2,330 for the former: 74 for its index, and 22.4 for 
   a background of 16 to 17. Two chromosomes have up to 73 for 34 within one compartment, and the two telomeres of the broken chromosome 51 for 19. Joining at that ratio fused 6% in two hard cases.
   In the row with 78.7, two such arms are joined at the far telomere, where the gain is 0.43 of a true join's. Contacts by chance fall with the genome's size, but at 16 Gb only thresh's library has been tried.
 - **Heterozygous polyploids from pairs keep 0.3% to 0.9% wrong.** About 0.1 to 0.2 of that is within the contigs, and 0.2 to 0.5 in contigs of under 5 kb. A site that was traced has 30 contacts with the neighbours of a homoeologue, and 23 with its own.
-  The worst case of all is 2.7%, of a heterozygous `cereal` with the harder HindIII.
+  The worst case of all is 5.1%, of a heterozygous `cereal` with the harder HindIII, whose compartments look like joins.
+- **The real yeast has no fused chromosomes in six of seven cuttings,** whole chromosomes among them. In pieces of 70 kb, the last 20 kb of IX are joined to a piece of III. With pixels of 1 kb they are not.
 
 ## A relative in gzip
 
