@@ -9,7 +9,7 @@ Upgrades were tested on the tiny jobs of [the fixtures](../tests/upgrade/README.
 |---|---|
 | The wheel of `scripts/release`, and `cargo install --git file://`, both of `e237d1ee` | They have one build id. With each, outside the checkout, pairs, HiFi, Hi-C and a relative gave the reference's bytes. `scaffold`, `evaluate`, `count`, `matrix` and the workflow ran, and so did the Slurm script on three hosts, for pairs and for HiFi with Hi-C |
 | Jobs of `a0476b4d` that got SIGKILL or SIGINT before they had published, resumed by the new build | All 54 gave the bytes of a fresh run. They were of pairs in every phase, of BAM, of 5x or 30x of HiFi beside pairs, of HiFi alone, of `count` and of `evaluate` |
-| The same, just after they had published | Six of seven said that OUT holds a finished result, and two of those left their state. The seventh, an evaluation, exited with 0 |
+| The same, just after they had published | Six of seven said that OUT holds a finished result, and two of those left their state. The seventh exited with 0. A job that is killed before it has recorded its success is resumed, and replaces its own result by the new build's, as ten further runs of pairs showed |
 | A stream of three peers of `a0476b4d`, killed with 19 batches acknowledged | The new build refused other reads for it, and gave the right contigs of the same ones |
 | Its tables, a group and a matrix | They dump and merge, also with new tables. Tables and `--unitigs` have the same bytes from both builds |
 | The commands in the manuals of all three releases, their three Slurm scripts, and the workflows of the last two | All work. A panel that `a0476b4d` had finished took a new sample, and kept its old assembly. `samtools` stood in for `fastp`, and the commands of `bench/run` were not run |
@@ -17,6 +17,7 @@ Upgrades were tested on the tiny jobs of [the fixtures](../tests/upgrade/README.
 | A relative with NCBI's or ENA's headers, lower case, N and IUPAC letters | It orders the contigs. GFA, repeated names and a pipe are refused with their cause |
 | The README's figures of the two real genomes, and the table of libraries | The first stood. Two cells of the second had moved by 1 kb |
 
+With `525806c7`, 19 more interrupted jobs of `a0476b4d` resumed with the right bytes, and the figures of the last row were the same. The packages were not built again.
 Nextflow, BUSCO, the container and the Bioconda recipe were not run.
 
 ## What was found
