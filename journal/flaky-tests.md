@@ -158,3 +158,17 @@ Nothing was changed then. [The true cause has since been mended](bugs/tests-of-s
 | The three `nodes_that_were_..._do_not_run_the_job_again` | They stopped watching after 20 s, and survivors may go on after 30 s or more | They watch until those nodes have ended. The pause limit is 60 s instead of 100, so that this is within the harness's patience. The survivors' waits are parts of that limit |
 | `a_swap_is_undone_though_its_killed_writer_has_yet_to_let_go_of_its_lock` | It let go of the lock after 500 ms, which may be before `check` has started | It lets go once `check` has been refused the lock |
 | `cold_files_give_the_same_contigs` | Nothing showed that a file was read past the cache | It demands such a read, wherever the filesystem can tell that a file is cold. There were 36 |
+
+## Clients that read nothing for a minute
+
+On a crowded machine, four of the six schedules of `random_schedules_keep_every_promise` timed out before any fault. Each `submit` left its pipe unread for 50 s or more, and then saved everything at once.
+I first suspected that day's change to the client, and then the kernel's table of neighbours. But before it reads, a client [looks for what feeds its pipe](writers-of-pipes.md), and searched all of `/proc` once for each pipe that the writer reads.
+The writer was the test, which keeps starting further clients and talks to them through pipes. Each led back to the test, which had new pipes by then. So the look ended only once the searches outran the starts.
+
+A script that drives thresh on a busy login node would meet the same. Now a look inspects each process once, and searches for all pipes of one depth together.
+Beside 60,000 open files, a writer that starts ten programs a second had held a tiny job for 17.6 s, and now holds it for 3.6. The test is unchanged.
+
+## Nodes that die one after another
+
+Tests end a job by killing each node and waiting for it, so the rest may become a team meanwhile. With 400 ms between the kills, two of the 426 tests of `ownership` failed.
+One was [a flaw of the product](bugs/crowded-host-is-not-refused-if-the-job-once-had-another.md#again-if-the-tasks-die-one-after-another). In the other the job rightly asked for `--gone`, so that test now kills all nodes before it waits. An independent reader accepted that.

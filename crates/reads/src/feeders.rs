@@ -58,32 +58,37 @@ impl Feeders {
         }
     }
 
-    /// It asks only `/proc`, which does not hang. A search of all processes is slow, so a pipe gets one only when it is first met.
-    /// Its later writers are the children of its earlier ones.
+    /// It asks only `/proc`, which does not hang. A search of all processes is slow, so a pipe gets one only when it is first met,
+    /// together with the others of that depth. Its later writers are the children of its earlier ones.
+    ///
+    /// Each process is inspected once. One that keeps starting others, and talks to them, would otherwise have new pipes every time.
     fn find(&mut self, known: BTreeSet<(i32, PathBuf)>, searched: &BTreeSet<PathBuf>) {
-        let mut candidates = Vec::from_iter(known);
+        let (mut candidates, mut inspected) = (Vec::from_iter(known), BTreeSet::new());
+        let mut new_pipes = BTreeSet::new();
         while let Some((pid, pipe)) = candidates.pop() {
-            if pid == std::process::id() as i32 || !writes_to(pid, &pipe) || !self.processes.insert((pid, pipe.clone()))
-            {
-                continue;
-            }
-            candidates.extend(children_of(pid).into_iter().map(|child| (child, pipe.clone())));
-            let folder = fs::read_link(format!("/proc/{pid}/cwd")).unwrap_or_default();
-            let words = thresh_files::read_text(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-            self.files.extend(words.split('\0').skip(1).map(|word| folder.join(word)));
-            let is_only_read = |link: &fs::DirEntry| link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR == 0);
-            let links = entries(format!("/proc/{pid}/fd").as_ref()).filter(is_only_read);
-            for target in links.filter_map(|link| fs::read_link(link.path()).ok()) {
-                if target.is_absolute() {
-                    self.files.insert(target);
-                } else if target.to_string_lossy().starts_with("pipe:")
-                    && self.pipes.insert(target.clone())
-                    && !searched.contains(&target)
-                {
-                    candidates.extend(writers_of(&target).map(|pid| (pid, target.clone())));
+            if pid != std::process::id() as i32 && writes_to(pid, &pipe) && self.processes.insert((pid, pipe.clone())) {
+                candidates.extend(children_of(pid).into_iter().map(|child| (child, pipe.clone())));
+                if inspected.insert(pid) {
+                    new_pipes.extend(self.inspect(pid).into_iter().filter(|it| !searched.contains(it)));
                 }
             }
+            if candidates.is_empty() && !new_pipes.is_empty() {
+                candidates = writers_of(&std::mem::take(&mut new_pipes));
+            }
         }
+    }
+
+    /// Notes what a process names or reads, and gives the pipes among that which this look has not met yet.
+    fn inspect(&mut self, pid: i32) -> Vec<PathBuf> {
+        let folder = fs::read_link(format!("/proc/{pid}/cwd")).unwrap_or_default();
+        let words = thresh_files::read_text(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        self.files.extend(words.split('\0').skip(1).map(|word| folder.join(word)));
+        let read = links_of(pid).filter(|link| link.metadata().is_ok_and(|it| !is_written(&it)));
+        let (files, others): (Vec<_>, Vec<_>) =
+            read.filter_map(|link| fs::read_link(link.path()).ok()).partition(|target| target.is_absolute());
+        self.files.extend(files);
+        let pipes = others.into_iter().filter(|it| it.to_string_lossy().starts_with("pipe:"));
+        pipes.filter(|it| self.pipes.insert(it.clone())).collect()
     }
 }
 
@@ -110,15 +115,29 @@ pub(crate) fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use
     fs::read_dir(folder).into_iter().flatten().flatten()
 }
 
-pub(crate) fn writers_of(pipe: &Path) -> impl Iterator<Item = i32> {
+/// Searches all processes. Gives each writer with the pipe that it writes to.
+pub(crate) fn writers_of(pipes: &BTreeSet<PathBuf>) -> Vec<(i32, PathBuf)> {
     let pids = entries("/proc".as_ref()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    pids.filter(move |&pid| writes_to(pid, pipe))
+    pids.flat_map(|pid| written_by(pid, |it| pipes.contains(it)).map(move |pipe| (pid, pipe))).collect()
 }
 
-/// The links are not followed, since another file of the process may be on a filesystem that hangs. Each has the mode in which it is open.
-pub(crate) fn writes_to(pid: i32, target: &Path) -> bool {
-    entries(format!("/proc/{pid}/fd").as_ref()).any(|link| {
-        fs::read_link(link.path()).is_ok_and(|it| it == target)
-            && link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
+fn writes_to(pid: i32, target: &Path) -> bool {
+    written_by(pid, |it| it == target).next().is_some()
+}
+
+/// The links are not followed, since another file of the process may be on a filesystem that hangs.
+fn written_by(pid: i32, is_wanted: impl Fn(&Path) -> bool) -> impl Iterator<Item = PathBuf> {
+    links_of(pid).filter_map(move |link| {
+        let target = fs::read_link(link.path()).ok()?;
+        (is_wanted(&target) && link.metadata().is_ok_and(|it| is_written(&it))).then_some(target)
     })
+}
+
+fn links_of(pid: i32) -> impl Iterator<Item = fs::DirEntry> {
+    entries(format!("/proc/{pid}/fd").as_ref())
+}
+
+/// A link has the mode in which its file is open.
+fn is_written(link: &fs::Metadata) -> bool {
+    link.mode() & libc::S_IWUSR != 0
 }

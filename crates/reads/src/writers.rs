@@ -53,7 +53,8 @@ impl Writers {
 
     fn at_present(pipe: &File, feeders: &mut Feeders) -> Self {
         let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self::default() };
-        let parents = BTreeMap::from_iter(writers_of(&target).map(|pid| (pid, field(pid, PARENT))));
+        let writers = writers_of(&[target.clone()].into());
+        let parents = BTreeMap::from_iter(writers.into_iter().map(|(pid, _)| (pid, field(pid, PARENT))));
         let (topmost, commands) = parents
             .keys()
             .filter_map(|&pid| Writer::watch(pid))
