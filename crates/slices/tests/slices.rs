@@ -438,13 +438,18 @@ fn compressed_long_reads_are_shared_and_lent_also_after_a_fault() {
 
 #[test]
 fn records_that_are_longer_than_the_overlap_of_gzip_slices_go_to_one_reader() {
-    let random = &mut Rng::with_seed(1);
-    let record =
-        |_| [b">long\n".to_vec(), (0..200_000).map(|_| b"ACGT"[random.usize(..4)]).collect(), b"\n".to_vec()].concat();
-    let text: Vec<u8> = (0..4).flat_map(record).collect();
-    let contents = vec![Lane::Single(gzip(random, &text)), Lane::Single(text)];
-    let outcomes = Job::new(random, contents).run(&Batches::new(), u64::MAX).outcomes.unwrap();
-    assert!(matches!(outcomes[..], [Outcome::NeedsOneReader { is_unexpected: true }, Outcome::Saved]), "{outcomes:?}");
+    // A file that begins with short reads has the shorter overlap.
+    for (short_reads, length) in [(0, 200_000), (2000, 50_000)] {
+        let random = &mut Rng::with_seed(1);
+        let mut record = |length| {
+            [b">read\n".to_vec(), (0..length).map(|_| b"ACGT"[random.usize(..4)]).collect(), b"\n".to_vec()].concat()
+        };
+        let text = Vec::from_iter([vec![20; short_reads], vec![length; 4]].concat().into_iter().flat_map(&mut record));
+        let contents = vec![Lane::Single(gzip(random, &text)), Lane::Single(text)];
+        let outcomes = Job::new(random, contents).run(&Batches::new(), u64::MAX).outcomes.unwrap();
+        let is_expected = matches!(outcomes[..], [Outcome::NeedsOneReader { is_unexpected: true }, Outcome::Saved]);
+        assert!(is_expected, "{length}: {outcomes:?}");
+    }
 }
 
 #[test]
