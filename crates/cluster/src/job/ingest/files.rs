@@ -125,7 +125,7 @@ impl FileReader<'_> {
             if is_relieved.load(Relaxed) {
                 return Ok(());
             }
-            let begun = unfinished.begin(source, threads);
+            let begun = unfinished.begin(source);
             self.whole.read(&sources[source], threads, stop, |ordinal, batch| {
                 if is_relieved.load(Relaxed) {
                     return Ok(ControlFlow::Break(()));

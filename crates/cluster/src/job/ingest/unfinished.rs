@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 /// The files that one member has begun and not finished. A file is given by its source's index.
@@ -18,11 +18,26 @@ pub(super) struct Unfinished<'a> {
 pub(super) struct Begun<'a> {
     files: &'a Unfinished<'a>,
     source: usize,
-    threads: u32,
     began: Instant,
     processor_time_before: Duration,
-    /// What its threads together have spent on saving its batches.
-    saving: Mutex<Duration>,
+    saves: Mutex<Saves>,
+}
+
+/// The time for which any thread has been saving a batch.
+#[derive(Default)]
+struct Saves {
+    under_way: usize,
+    time: Duration,
+    counted_to: Duration,
+}
+
+impl Saves {
+    fn count_to(&mut self, now: Duration) {
+        if self.under_way > 0 {
+            self.time += now - self.counted_to;
+        }
+        self.counted_to = now;
+    }
 }
 
 impl<'a> Unfinished<'a> {
@@ -30,9 +45,9 @@ impl<'a> Unfinished<'a> {
         Self { processor_time, report, times: Mutex::default() }
     }
 
-    pub fn begin(&self, source: usize, threads: usize) -> Begun<'_> {
+    pub fn begin(&self, source: usize) -> Begun<'_> {
         let (began, processor_time_before) = (Instant::now(), (self.processor_time)());
-        Begun { files: self, source, threads: threads as u32, began, processor_time_before, saving: Mutex::default() }
+        Begun { files: self, source, began, processor_time_before, saves: Mutex::default() }
     }
 
     fn set(&self, source: usize, time: Duration) {
@@ -46,12 +61,19 @@ impl<'a> Unfinished<'a> {
 impl Begun<'_> {
     /// Calls `save` for one batch. That would not be repeated, and nor would the time for which the process has not run.
     pub fn saving<T>(&self, save: impl FnOnce() -> T) -> T {
-        let (start, saved) = (Instant::now(), save());
-        let mut saving = self.saving.lock();
-        *saving += start.elapsed();
+        self.saves_until_now().under_way += 1;
+        let saved = save();
+        let mut saves = self.saves_until_now();
+        saves.under_way -= 1;
         let computed = (self.files.processor_time)().saturating_sub(self.processor_time_before);
-        self.files.set(self.source, self.began.elapsed().saturating_sub(*saving / self.threads).min(computed));
+        self.files.set(self.source, (saves.counted_to - saves.time).min(computed));
         saved
+    }
+
+    fn saves_until_now(&self) -> MutexGuard<'_, Saves> {
+        let mut saves = self.saves.lock();
+        saves.count_to(self.began.elapsed());
+        saves
     }
 }
 
@@ -76,12 +98,14 @@ mod tests {
         };
         let (processor_time, report) = (|| *computed.lock(), |time: Duration| *reported.lock() = time.as_secs());
         let files = Unfinished::new(&processor_time, &report);
-        let first = files.begin(0, 1);
+        let first = files.begin(0);
         pass(10, 4);
         first.saving(|| pass(100, 4));
         assert_eq!(*reported.lock(), 10);
+        first.saving(|| first.saving(|| pass(100, 4)));
+        assert_eq!(*reported.lock(), 10, "saves that overlap count once");
 
-        let second = files.begin(1, 1);
+        let second = files.begin(1);
         pass(3, 1);
         pass(100, 0);
         second.saving(|| ());
