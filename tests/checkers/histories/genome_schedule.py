@@ -82,8 +82,7 @@ class GenomeWorld(World):
         super().mend()
 
     def harm_disk(self, host: int, how: str) -> None:
-        """Checkpoints are never synced, so a power cut may leave them short, or with holes. No disk is rolled back beside a result."""
-        how = "empty" if how == "old" and self.look_at_outs() else how
+        """Checkpoints are never synced, so a power cut may leave them short, or with holes."""
         for file in self.folder.glob(f"disk{host}/state/job-*/node-*/checkpoint-*"):
             with contextlib.suppress(OSError), open(file, "r+b") as opened:
                 at = self.rng.randrange(1 + file.stat().st_size)
@@ -236,16 +235,18 @@ class GenomeSchedule(Schedule):
         words = [it.log[-1] for it in self.nodes.values() if it.code == 1]
         return any(map(CHANGED.search, [*words, ((self.ask_status() or {}).get("pause") or {}).get("reason", "")]))
 
-    def finish(self) -> bool:
+    def finish(self, waited: float = 0) -> bool:
         """If the job says that an object has been replaced, the user starts it afresh."""
         if self.plan["replaces"] and not self.is_forced:
+            began = time.monotonic()
             self.until(lambda: self.is_done() or self.none_alive() or self.is_refused(), 2 * PAUSE_LIMIT, 0.5)
+            waited = time.monotonic() - began
             if not self.is_done() and self.is_refused():
-                self.is_forced = True
+                self.is_forced, waited = True, 0
                 for node in self.nodes.values():
                     node.send(signal.SIGKILL)
                 self.mend()
-        return super().finish()
+        return super().finish(waited)
 
     def end(self) -> None:
         if lane := self.plan["replaces"]:

@@ -530,7 +530,7 @@ class Schedule:
             if process.code != 1:
                 return
 
-    def finish(self):
+    def finish(self, waited=0):
         self.is_over = self.kind != "serve"
         for _ in range(2):
             for thread in [
@@ -538,7 +538,7 @@ class Schedule:
             ]:
                 thread.join()
         if self.kind != "serve":
-            return self.until(lambda: self.is_done() or self.none_alive(), 2 * PAUSE_LIMIT + 30) and self.is_done()
+            return self.until(lambda: self.is_done() or self.none_alive(), 2 * PAUSE_LIMIT + 30 - waited) and self.is_done()
         last = self.query(self.client_hosts[0], is_last=True)
         self.until(lambda: not last.alive or self.none_alive(), 200)
         if (

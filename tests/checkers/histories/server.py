@@ -53,7 +53,7 @@ class Handler(BaseHTTPRequestHandler):
             self.answer(404, {})
 
     def send_range(self, name: str, file: Path, misdeed: object) -> None:
-        """A reply breaks off if its object is replaced or deleted."""
+        """If its object is replaced or deleted, a reply either breaks off or goes on with the old bytes."""
         size, (first, last) = file.stat().st_size, map(int, re.findall(r"\d+", self.headers["Range"]))
         if first >= size:
             return self.answer(416, {"Content-Range": f"bytes */{size}"})
@@ -63,9 +63,10 @@ class Handler(BaseHTTPRequestHandler):
         with open(file, "rb") as opened:
             opened.seek(first)
             body, spoilt = opened.read(count), self.server.rng.randrange(0, count, CHUNK)
+        is_fragile = self.server.rng.random() < 0.5
         self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CHUNK)
         for at in range(0, count, CHUNK):
-            if misdeed == "cut" and at == spoilt or self.server.objects.get(name) != file:
+            if misdeed == "cut" and at == spoilt or is_fragile and self.server.objects.get(name) != file:
                 self.wfile.write(body[at : at + (min(CHUNK, count - at) // 2)])
                 self.close_connection = True
                 break
