@@ -50,7 +50,7 @@ MEGABASES SEED` in an entry is that generator.
 | Surviving faults | [Epochs](epochs.md), [restoring lost shards](recovery.md), [recovery in the default assembly](default-recovery.md), [embedded Raft](embedded-raft.md), [who may vote](identities-and-amnesia.md), [small findings about absent nodes](small-findings-identity.md), [two councils](two-councils.md), [old disks](old-disks.md), [the simpler coordination that replaced those, and sick hosts](coordination.md), [any rack and any survivors](any-survivors.md), [the elastic team](elastic-team.md), [when to leave a host out](leaving-hosts-out.md), [small findings about that](small-findings-hosts.md), [witnesses](witnesses.md), [versions of a batch, which replaced them](batch-versions.md), [when a job may report success](confirming-contigs.md), [one assembly for each job](one-assembly-for-each-job.md) |
 | Extending by pairs | [Routes, and alleles that are not decided](routes.md), [laying the anchors out once](one-layout.md), [fewer false joins, and the last read](false-joins.md), [forks that are read thinly, and what the other false joins are](thin-forks.md) |
 | Unsteady hosts and their links | [Showing where the time went](where-the-time-went.md), [renewing connections](renewing-connections.md), [cheap small steps](cheap-small-steps.md), [missing a lost host sooner](missing-a-host-sooner.md) |
-| Testing that | [Fault tests](fault-tests.md), [those that failed now and then](flaky-tests.md), [the small findings of the reviews](small-findings.md), [the seeded simulator](fault-simulation.md), [the black-box checker](black-box-checker.md), [seven flagged histories](flagged-histories.md), [contradictions in the documents](contradictions.md), [faults on real hosts](faults-on-real-hosts.md), [the audit](audit.md), [fewer harnesses](fewer-harnesses.md), [checks before publishing](checks-before-publishing.md), [an independent review of promise 6 and of the changed tests](review-of-safety.md), [an independent audit](independent-audit.md), [another after the new rule for leaving hosts out](audit-after-holdups-and-scaffolds.md), [one after mate pairs and waves](audit-after-mate-pairs-and-waves.md), [one after paced waves and spilling](audit-after-paced-waves-and-spilling.md), [a review of shared folders and false successes](review-of-shared-folders.md), [one of changed tests and of spilling](review-of-changed-tests.md), [checking `evaluate`](checking-evaluate.md), [an audit on separate hosts](audit-on-separate-hosts.md), [one after the first fixes of the reviewers' bugs](audit-after-the-first-fixes.md), [one after the second](audit-after-the-second-fixes.md), [after the third](audit-after-the-third-fixes.md), [after the last](audit-after-the-last-fixes.md), [small findings about saved reads](small-findings-saved-reads.md), [about waiting](small-findings-waiting.md), [about the figures of a genome](small-findings-figures-of-genomes.md) |
+| Testing that | [Fault tests](fault-tests.md), [those that failed now and then](flaky-tests.md), [the small findings of the reviews](small-findings.md), [the seeded simulator](fault-simulation.md), [the black-box checker](black-box-checker.md), [seven flagged histories](flagged-histories.md), [contradictions in the documents](contradictions.md), [faults on real hosts](faults-on-real-hosts.md), [the audit](audit.md), [fewer harnesses](fewer-harnesses.md), [checks before publishing](checks-before-publishing.md), [an independent review of promise 6 and of the changed tests](review-of-safety.md), [an independent audit](independent-audit.md), [another after the new rule for leaving hosts out](audit-after-holdups-and-scaffolds.md), [one after mate pairs and waves](audit-after-mate-pairs-and-waves.md), [one after paced waves and spilling](audit-after-paced-waves-and-spilling.md), [a review of shared folders and false successes](review-of-shared-folders.md), [one of changed tests and of spilling](review-of-changed-tests.md), [checking `evaluate`](checking-evaluate.md), [an audit on separate hosts](audit-on-separate-hosts.md), [one after the first fixes of the reviewers' bugs](audit-after-the-first-fixes.md), [one after the second](audit-after-the-second-fixes.md), [after the third](audit-after-the-third-fixes.md), [after the last](audit-after-the-last-fixes.md), [one of HiFi, chromosomes and URLs](audit-of-chromosomes-and-urls.md), [small findings about saved reads](small-findings-saved-reads.md), [about waiting](small-findings-waiting.md), [about the figures of a genome](small-findings-figures-of-genomes.md) |
 | Checking the redesigns | [Racks, elastic teams and the work on speed](audit-of-racks-and-speed.md), [saved tables, churn and the workflow](audit-of-tables-and-churn.md), [the unchecked promises](audit-of-the-unchecked-promises.md), [the final program](audit-of-the-final-program.md) |
 | Mending by cause | [Copies without a team](copies-without-a-team.md), [parity](parity.md), [who may go on](who-may-go-on.md), [where `srun` saves reads](where-srun-saves-reads.md), [the end of a step](end-of-a-step.md), [the checks before publishing](checks-before-publishing.md), [one guard for paths](one-guard-for-paths.md), [knowing a source by its reads](knowing-a-source-by-its-reads.md), [rewording CRAM](rewording-cram.md), [the writers of pipes](writers-of-pipes.md), [mates among single reads](finding-unpaired-mates.md), [ending in doubt](ending-in-doubt.md), [limits on fresh samples](limits-on-fresh-samples.md), [arrays and contaminants](arrays-and-contaminants.md), [the rows of a sheet](rows-of-a-sheet.md), [thresholds of assemblies](thresholds-of-assemblies.md), [the workflow's receipts](receipts-of-the-workflow.md) |
 | Checking those fixes | [Comparing restored work](comparing-restored-work.md), [the tests that changed](changed-tests.md), [those that changed for speed](tests-changed-for-speed.md), [what the fixes cost](cost-of-the-second-fixes.md) |
