@@ -466,6 +466,7 @@ not in this repository, since the tests have taken their place.
 - [Parts were still deleted if their manifest could not be read](parts-beside-an-unread-manifest-are-still-deleted.md)
 - [`--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts](parts-leave-large-edited-contigs-beside-them.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
+- [Parts that a team had begun to publish again were taken for the user's](parts-that-a-team-published-twice-were-taken-for-the-users.md)
 - [Parts that the user had copied and edited were deleted if no manifest was beside them](parts-without-a-manifest-are-deleted.md)
 - [A passing read error of an input asks for no retry](passing-read-error-of-an-input-asks-for-no-retry.md)
 - [A patchy library gets more wrong bases than from `4f0f696` (open in part)](patchy-library-gets-more-wrong-bases-than-before.md)

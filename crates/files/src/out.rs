@@ -124,7 +124,8 @@ pub fn verify(out: &Path) -> io::Result<Value> {
     }
     if damaged.is_none() && receipt.files.iter().any(|entry| entry.name == MANIFEST) {
         let written = BTreeSet::from_iter(receipt.parts.iter().map(String::as_str));
-        damaged = parts::first_damaged(&folder, &folder.read(MANIFEST, REMEDY)?, |name, _| written.contains(name))?;
+        let manifest = folder.read(MANIFEST, REMEDY)?;
+        damaged = parts::damaged(&folder, &manifest, |name, _| written.contains(name))?.pop_first();
     }
     let Some(name) = damaged else { return receipt.ensure_authentic(&folder).map(|()| receipt.request) };
     folder.ensure_free_or_own(&name, "assemble again")?;

@@ -141,18 +141,19 @@ impl Drafts {
     }
 }
 
-/// Names a part that is missing or changed, among those that `is_chosen` accepts by their name and their listed length.
-pub(crate) fn first_damaged(
+/// Names the parts that are missing or changed, among those that `is_chosen` accepts by their name and their listed length.
+pub(crate) fn damaged(
     folder: &Folder,
     manifest: &[u8],
     is_chosen: impl Fn(&str, u64) -> bool,
-) -> io::Result<Option<String>> {
+) -> io::Result<BTreeSet<String>> {
+    let mut damaged = BTreeSet::new();
     for (name, part) in copies(&parse(manifest)?) {
         if is_chosen(name, part.bytes) && !holds(folder, name, part.bytes, part.crc32)? {
-            return Ok(Some(name.clone()));
+            damaged.insert(name.clone());
         }
     }
-    Ok(None)
+    Ok(damaged)
 }
 
 /// The names of the copies that a text lists, if that is a manifest.

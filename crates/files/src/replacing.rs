@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 
 use crate::folder::Folder;
 use crate::private::{Private, is_gone};
-use crate::receipt::{REMEDY, Receipt};
+use crate::receipt::{Entry, REMEDY, Receipt};
 use crate::results::{MANIFEST, RECEIPT, id_of_part, id_of_slip, kind_of};
 use crate::{parts, private};
 
@@ -78,12 +78,13 @@ pub(crate) fn ensure_no_foreign_parts(out: &Folder, look: Look, is_new: impl Fn(
             let is_in_doubt = |name: &str, bytes| {
                 here.contains(name) && !matches!(out.own_file(name), Ok(Some(part)) if is_untouched(&part, bytes))
             };
-            if let Some(damaged) = parts::first_damaged(out, &manifest, is_in_doubt)? {
-                return Ok(Some(damaged));
+            // A team that publishes twice may divide the results in another way, and give other bytes the same names.
+            if let Some(edited) = first_without_slip(out, false, parts::damaged(out, &manifest, is_in_doubt)?)? {
+                return Ok(Some(edited));
             }
         }
         here.retain(|name| !listed.contains(name));
-        first_without_slip(out, look, here)
+        first_without_slip(out, look == Look::AtStart, here)
     };
     // Another node may be in the middle of a swap, so a part is foreign only if it looks so twice.
     match find()? {
@@ -93,14 +94,11 @@ pub(crate) fn ensure_no_foreign_parts(out: &Folder, look: Look, is_new: impl Fn(
 }
 
 /// Names one of these parts that no slip lists as it is.
-fn first_without_slip(out: &Folder, look: Look, mut parts: BTreeSet<String>) -> io::Result<Option<String>> {
+fn first_without_slip(out: &Folder, trusts_times: bool, mut parts: BTreeSet<String>) -> io::Result<Option<String>> {
     for name in out.own_names(|name| !parts.is_empty() && id_of_slip(name).is_some())? {
-        let slip = match Receipt::read(out, &name) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => None,
-            read => read?,
-        };
-        let written = out.own_file(&name)?.filter(|_| look == Look::AtStart).and_then(|it| it.modified().ok());
-        for part in slip.iter().flat_map(|slip| &slip.files) {
+        let listed = read_slip(out, &name)?;
+        let written = out.own_file(&name)?.filter(|_| trusts_times).and_then(|it| it.modified().ok());
+        for part in &listed {
             let is_untouched =
                 |it: Metadata| it.len() == part.bytes && it.modified().is_ok_and(|it| Some(it) < written);
             if parts.contains(&part.name)
@@ -111,6 +109,14 @@ fn first_without_slip(out: &Folder, look: Look, mut parts: BTreeSet<String>) -> 
         }
     }
     Ok(parts.pop_first())
+}
+
+/// The parts that a slip lists. There are none if it is missing or damaged.
+pub(crate) fn read_slip(out: &Folder, name: &str) -> io::Result<Vec<Entry>> {
+    match Receipt::read(out, name) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(Vec::new()),
+        read => Ok(read?.map_or_else(Vec::new, |slip| slip.files)),
+    }
 }
 
 /// Whether a writer has begun a swap that is neither over nor undone.

@@ -22,7 +22,7 @@ use crate::private::{
     self, FINAL_RECEIPT, FIRST_RECEIPT, Private, SWAP, Writer, draft_name, is_gone, open, remove_drafts,
 };
 use crate::receipt::{Entry, REMEDY, Receipt};
-use crate::replacing::{Look, ensure_no_clash_in, ensure_no_foreign_parts, ensure_replaceable_in};
+use crate::replacing::{Look, ensure_no_clash_in, ensure_no_foreign_parts, ensure_replaceable_in, read_slip};
 use crate::results::{
     GIVEN_UP_PREFIX, PART_PREFIX, RECEIPT, SLIP_PREFIX, id_of_part, id_of_serving_mark, id_of_slip, is_last,
     serving_mark,
@@ -80,7 +80,11 @@ impl Drafts {
         let names = BTreeSet::from_iter(files.iter().map(Entry::name).chain(results.iter().copied()));
         ensure_no_clash_in(self.folder()?, names)?;
         // A team that publishes twice gives its parts the same names, and installs them before the swap.
-        ensure_no_foreign_parts(self.folder()?, Look::BeforeSwap, |_| false)?;
+        let out = self.folder()?;
+        for name in out.list()?.iter().filter(|it| self.has_named(PART_PREFIX, it) || self.has_named(SLIP_PREFIX, it)) {
+            out.ensure_free_or_own(name, REMEDY)?;
+        }
+        ensure_no_foreign_parts(out, Look::BeforeSwap, |_| false)?;
         self.ensure_replaceable(forfeited)
     }
 
@@ -166,9 +170,7 @@ impl Drafts {
     /// Step 2 of the swap, given the old assembly's id and intact files. The parts that unfinished jobs have left go too.
     fn set_old_aside(&self, private: &Private, old: Option<(u64, Vec<Entry>)>) -> io::Result<()> {
         let out = self.folder()?;
-        let is_new =
-            |it: &str| name::parse(PART_PREFIX, it).is_some_and(|[epoch, id, _]| [epoch, id] == [self.epoch, self.id]);
-        ensure_no_foreign_parts(out, Look::InSwap, is_new)?;
+        ensure_no_foreign_parts(out, Look::InSwap, |it| self.has_named(PART_PREFIX, it))?;
         let listed = old.iter().flat_map(|(_, files)| files).map(|it| it.name.clone());
         let (last, mut others): (Vec<_>, Vec<_>) = listed.partition(|it| is_last(it));
         let keeps_mark = old.as_ref().is_none_or(|&(id, _)| id != self.id);
@@ -195,10 +197,17 @@ impl Drafts {
         name::checked(PART_PREFIX, [self.epoch, self.id, rank as u64], whole)
     }
 
+    /// Whether this is a name that a writer of this attempt gives to a part, or to a slip.
+    fn has_named(&self, prefix: &str, name: &str) -> bool {
+        name::parse(prefix, name).is_some_and(|[epoch, id, _]| [epoch, id] == [self.epoch, self.id])
+    }
+
     /// Renames drafts of parts into place, after their slip. Until a manifest lists them, they are not yet a result.
     pub fn install_parts(&self, parts: &[Entry]) -> io::Result<()> {
         let (out, slip) = (self.folder()?, name::checked(SLIP_PREFIX, self.writer(), "list"));
-        self.write(&slip, &serde_json::to_vec(&Receipt::new(self.id, Value::Null, parts.to_vec()))?)?;
+        // Until they are replaced, the parts of this writer's last publication must stay listed.
+        let listed = [parts, &read_slip(out, &slip)?].concat();
+        self.write(&slip, &serde_json::to_vec(&Receipt::new(self.id, Value::Null, listed))?)?;
         self.rename_into_place(&slip)?;
         out.sync()?;
         parts.iter().try_for_each(|part| self.rename_into_place(&part.name))?;

@@ -3,6 +3,7 @@
 mod calls;
 mod faults;
 mod history;
+mod republishing;
 #[path = "../../../../tests/skipping.rs"]
 mod skipping;
 
