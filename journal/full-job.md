@@ -4,7 +4,7 @@
 [Earlier](sixteen-gigabases.md) [runs](trace-of-the-full-job.md) took 278, 98 and 82 s. These have a fresh seed, the default options and `--parts`.
 
 The hosts are virtual machines of 4 cores and 16 GB. Their network is tunnelled through those cores, their speeds differ up to twofold, and they share no filesystem.
-Each held its share of the reads as one pair of gzip files, with the page cache emptied. [The benchmarks](../docs/benchmarks.md#the-full-job) give the commands, and the runs are `full-240-*` in `bench/results/`.
+Each held its share of the reads as one pair of gzip files, with the page cache emptied. [The benchmarks](../docs/benchmarks.md#time-on-a-cluster) give the commands, and the runs are `full-240-*` in `bench/results/`.
 
 ## Every run, in order
 
