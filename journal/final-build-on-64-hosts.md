@@ -46,7 +46,7 @@ The reason is in the last two columns. CPU time and bytes are the release's, to 
 
 The last host was stolen from for 44 s of the tail. It had more to compute, was still in the step before, or waited, for 4 s each.
 
-Both runs of 16 Gb had the simulator's 4,444,444,444 reads and 666,666,666,600 bases, and the same contigs, with an N50 of 13.3 kb. Those hold 1,972 of 2,000 places of the genome. VERIFY
+Both runs of 16 Gb had the simulator's 4,444,444,444 reads and 666,666,666,600 bases, and the same contigs, with an N50 of 13.3 kb. Those hold 1,972 of 2,000 places of the genome. Of 40 contigs that were drawn from all hosts, 39 are exact, and a short one at 5.7x has four cuts. Larger samples of these take minutes for each hundred.
 
 ## The accession is slower than the release, for longer contigs
 
@@ -91,3 +91,7 @@ The contigs cover 99.83% with an NGA50 of 19.7 Mb, and a sample has 1.7 cuts a M
 The scaffolds score 99.80 / 99.79 / 0.01, and all 21 chromosomes are whole. Hi-C took 21 s beyond its ingest.
 
 `thresh scaffold` along a relative that is 0.5% away, in one gzip file on one host, took **29 s**, where it had taken 64. That host's reading is 18 of them. The score is 98.90 / 96.72 / 0.93, with the relative's own rearrangements counted as wrong.
+
+## On one machine
+
+`plant` at 6 Mb (seed 28121), and `cereal` at 9 Mb with 25x of HiFi and Hi-C (28122), gave the reference's contigs, alternates, scaffolds and spectrum on 3, 49 and 1,000 nodes. A thousand took 13 and 11 s, and asked for 111 and 126 GB of `--memory`.
