@@ -94,4 +94,20 @@ The scaffolds score 99.80 / 99.79 / 0.01, and all 21 chromosomes are whole. Hi-C
 
 ## On one machine
 
+Both builds ran in turn on 32 cores, with the seeds 28201 to 28207. Other tenants took more from the release in every turn, and least from both in the third. So that turn's ratio is the fairest.
+
+| Seconds | `a0476b4d` | The final build | Ratio of medians; of the third turn | CPU time | Asked |
+|---|---|---|---|---|---|
+| `plant`, 100 Mb at 40x | 7.4, 5.5, 4.8 | 4.6, 5.2, 4.3 | 0.84; 0.90 | 0.88 | |
+| 500 Mb | 28.8, 24.0, 22.1 | 19.8, 22.2, 19.0 | 0.83; 0.86 | 0.88 | 0.75 |
+| 500 Mb, inbred at 13x, in 2G | 16.6, 15.4, 14.0 | 14.6, 17.6, 15.1 | 0.98; 1.08 | 1.07 | 0.7 |
+| 2 Gb of that, in 8G | 81.2, 74.8, 66.6 | 53.1, 61.2, 49.1 | 0.71; 0.74 | 1.15 | |
+| `count` of `wheat`, 500 Mb at 12x | 5.9, 6.7, 5.5 | 6.0, 5.5, 4.9 | 0.94; 0.90 | 0.89 | |
+| Unitigs of `wheat`, 100 Mb | 2.5, 2.7, 2.2 | 2.3, 2.2, 2.0 | 0.88; 0.92 | 0.87 | |
+| `plant`, 10 Mb | 1.09, 1.25, 1.00 | 1.17, 0.98, 0.95 | 0.90; 0.95 | 1.00 | |
+| HiFi of `cereal`, 200 Mb, from `pigz` | | 7.7, 7.4, 6.8, with 1.3 of ingest | | | |
+| The same, uncompressed | | 7.0, 6.4, 6.0, with 0.4 | | | |
+
+The thin samples spill 42% and 53% of the release's bytes, and pay for their longer contigs in CPU time, as on the hosts.
+
 `plant` at 6 Mb (seed 28121), and `cereal` at 9 Mb with 25x of HiFi and Hi-C (28122), gave the reference's contigs, alternates, scaffolds and spectrum on 3, 49 and 1,000 nodes. A thousand took 13 and 11 s, and asked for 111 and 126 GB of `--memory`.
