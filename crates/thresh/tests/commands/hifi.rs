@@ -53,6 +53,26 @@ fn one_haplotype_is_in_the_contigs_and_the_other_in_the_alternates() {
     }
 }
 
+/// Checks that a chromosome of 3 Mb without repeats becomes one contig of its length.
+fn assert_written_once(options: &str) {
+    let genome = "--ploidy 1 --transposons 0 --satellites 0 --organelles 0 --genome-size 3M";
+    let sandbox = plant(&format!("{genome} --long-reads hifi --long-coverage 30 {options}"));
+    sandbox.run("assemble -t 3 --nodes 2 -o out long.fq");
+    let run = sandbox.json("out/run.json");
+    let (contigs, bases) = (run["contigs"].as_u64().unwrap(), run["contig_bases"].as_u64().unwrap());
+    assert!(contigs == 1 && bases.abs_diff(3_000_000) < 5000, "{bases} bases in {contigs} contigs");
+}
+
+#[test]
+fn a_nearly_inbred_sample_is_written_once() {
+    assert_written_once("--heterozygosity 0.00005 --seed 1");
+}
+
+#[test]
+fn a_short_draft_is_not_purged_for_overlapping_its_neighbour() {
+    assert_written_once("--heterozygosity 0.0003 --seed 2");
+}
+
 #[test]
 fn deep_organelles_are_one_circle_each_and_telomeres_are_counted() {
     let sandbox = Sandbox::new();

@@ -6,10 +6,11 @@
 mod pieces;
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use self::pieces::Pieces;
 use super::COMPRESSED_PERCENT;
-use super::alleles::{Allele, SECTION};
+use super::alleles::{Allele, SECTION, Site};
 use super::layout::{Draft, Member, positions, quantile};
 use crate::{Haplotypes, Options};
 
@@ -84,6 +85,19 @@ impl Run {
         2 * self.tied > self.sections
     }
 
+    /// Whether it is only where two drafts overlap: its own goes on beyond an end of the other for longer than the run is.
+    /// `spans` are those of the drafts.
+    fn is_overlap(&self, drafts: &[Draft], spans: &[i64]) -> bool {
+        let beyond = |site: Site, side: usize| {
+            [site.position.into(), spans[site.draft as usize] - i64::from(site.position)][side]
+        };
+        let overhang = |side: usize| {
+            let Allele { own, other, .. } = self.ends[side];
+            beyond(own, side) - beyond(other.site, side ^ usize::from(other.is_reversed))
+        };
+        !drafts[self.ends[0].other.site.draft as usize].is_circular && overhang(0).max(overhang(1)) > self.span()
+    }
+
     /// The weight and the span of its own members, and those of the other draft's.
     fn sizes(&self, drafts: &[Draft]) -> [[i64; 2]; 2] {
         [self.ends.map(|it| it.own), self.ends.map(|it| it.other.site)].map(|[one, other]| {
@@ -112,11 +126,27 @@ fn weight_and_span(members: &[Member]) -> [i64; 2] {
     [members.iter().map(|it| i64::from(it.weight)).sum(), span.max(1)]
 }
 
-/// The depth of both haplotypes together. It is the upper quartile, since many drafts may hold only one.
-fn full_depth(drafts: &[Draft]) -> i64 {
-    let depth = |[weight, span]: [i64; 2]| weight * DEPTH_SPAN / span;
-    let windows = drafts.iter().flat_map(|draft| draft.members.chunks(WINDOW_MEMBERS));
-    quantile(windows.map(|window| (depth(weight_and_span(window)), window.len())).collect(), 75)
+/// The depth of both haplotypes together. It is at least the upper quartile, since many drafts may hold only one.
+///
+/// In a nearly inbred sample, hardly a window is without a bubble. So it is also at least the median of the drafts that cleaning has
+/// left, with the weight that it has removed beside them.
+fn full_depth(drafts: &[Draft], alternates: &[Draft]) -> i64 {
+    let mut removed = BTreeMap::<_, i64>::new();
+    for draft in drafts.iter().chain(alternates) {
+        let (ends, [weight, _]) = (draft.beside.iter().flatten(), weight_and_span(&draft.members));
+        let share = weight / ends.clone().count().max(1) as i64;
+        ends.for_each(|end| *removed.entry(end.vertex.read()).or_default() += share);
+    }
+    let (mut own, mut whole) = (Vec::new(), Vec::new());
+    for draft in drafts {
+        for window in draft.members.chunks(WINDOW_MEMBERS) {
+            let [weight, span] = weight_and_span(window);
+            let beside = window.iter().filter_map(|it| removed.get(&it.entry.to.read())).sum::<i64>();
+            own.push((weight * DEPTH_SPAN / span, window.len()));
+            whole.extend((draft.beside == [None; 2]).then_some(((weight + beside) * DEPTH_SPAN / span, window.len())));
+        }
+    }
+    quantile(own, 75).max(quantile(whole, 50))
 }
 
 /// What the user has said about the haplotypes.
@@ -161,7 +191,8 @@ pub fn purged(
         is_variant[number] =
             5 * alleles.iter().filter(is_in_circle).count() as i64 * i64::from(SECTION) >= 4 * drafts[number].span();
     }
-    let all = drafts.iter().map(Draft::span).sum::<i64>();
+    let spans = Vec::from_iter(drafts.iter().map(Draft::span));
+    let all = spans.iter().sum::<i64>();
     // Close subgenomes look just like haplotypes, but make the genome as large as the drafts.
     let fits_size = stated.genome_span.map(|span| 3 * all as u64 <= 4 * span);
     // More than two copies are haplotypes only on the user's word.
@@ -174,7 +205,7 @@ pub fn purged(
         && fits_size.is_none()
         && 2 * pairs().filter(|run| run.is_near()).map(Run::span).sum::<i64>() < in_pairs;
     let haplotype_depth = quantile(pairs().map(|run| (run.depth(&drafts), run.sections)).collect(), 50);
-    let (full_depth, mut pieces) = (full_depth(&drafts), Pieces::default());
+    let (full_depth, mut pieces) = (full_depth(&drafts, &alternates), Pieces::default());
     // Two drafts that each have the reads of both haplotypes are two copies.
     let is_allele = |run: &Run| is_heterozygous && is_pair(run) && 3 * run.depth(&drafts) < 5 * haplotype_depth;
     for (number, runs) in runs.iter_mut().enumerate().filter(|it| is_novel(it.0 as u32) && !is_variant[it.0]) {
@@ -183,6 +214,8 @@ pub fn purged(
         let is_nearly_all = 5 * runs.iter().map(Run::span).sum::<i64>() >= 4 * drafts[number].span();
         runs.retain(|run| is_heterozygous || is_nearly_all || run.span() > LONGEST_INSERTION);
         runs.iter_mut().for_each(|run| run.may_join = is_allele(run) && run.sections >= FEWEST_TO_JOIN);
+        // What lies beyond a mere overlap may be in no other contig, and the graph's link leads on to it.
+        runs.retain(|run| !is_heterozygous || run.may_join || !run.is_overlap(&drafts, &spans));
         pieces.add(number, runs, &drafts);
     }
     let rest = pieces.rest(&runs, &drafts);
