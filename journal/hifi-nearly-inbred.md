@@ -51,3 +51,8 @@ Of 3 Mb without repeats at 0.03% and 30x, seeds 1 to 6 had four stretches in no 
 - The stretch of 5 kb, with seed 9101, still lies between two contigs. It was not traced. What a long run leaves of a draft is dropped if it is under 50,000 compressed bases and joins nothing, which could do that.
 - At 0.007%, the contigs still have 1% to 4% more than the genome and its organelles. In the worst sample, that is some 20 contigs of 17 to 62 kb, most at half of the depth.
 - Nothing above 9 Mb was run with these rules, and no real reads.
+
+## A larger sample
+
+`cereal` of 120 Mb at 25x (seed 28131) chose no rule. With a heterozygosity of 0.00007 it was written as 141.5 Mb in 368 contigs, and is now 121.9 Mb in 88. Its NGA50 stays 21.1 Mb, and its misjoins fell from 13 to 9.
+The inbred one has 120.4 Mb in 44 contigs, with one misjoin, both before and after.
