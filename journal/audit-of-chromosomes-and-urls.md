@@ -91,3 +91,9 @@ An independent reader objected to three changes, and all were mended. The mends 
 | No disk was rolled back once a result existed | Seed 831164 was flagged for state that the checker itself had put back after the nodes had ended | It is rolled back again, and such a flag must be read |
 | A job with a replaced object had 100 s more to end | The user first waits for its refusal | That time counts |
 | Every reply broke off when its object was replaced | The planted fault had not shown | Half do, and half go on with the old bytes |
+
+## Again, after the last fixes
+
+A second independent tester ran 300 fresh schedules of each checker on `6c629128`, from the seeds 930000, 931000 and 932000. Three were flagged: one is the known request for `--gone`, and two are no breach.
+By hand it found that this commit could [put a close subgenome into the alternates](hifi-nearly-inbred.md#why-the-first-rule-is-withdrawn). That rule was withdrawn, which is the only later change to the code.
+It accepted the changed checkers by reading, and noted that the excuse for a replaced object also holds after `--force`.

@@ -1,5 +1,7 @@
 # HiFi alone: haplotypes that differ in one base of 3,000 to 20,000
 
+**The rule for the full depth, which `6c629128` has, [is withdrawn](#why-the-first-rule-is-withdrawn), so a nearly inbred sample is still written up to 1.24 times.** The figures after the change include that rule.
+
 A tester found two wrong answers between the inbred samples and the heterozygous ones that [purging](hifi-right-contigs.md#haplotypes-and-subgenomes) had been made for.
 
 ## A nearly inbred sample was written up to 1.24 times
@@ -56,3 +58,12 @@ Of 3 Mb without repeats at 0.03% and 30x, seeds 1 to 6 had four stretches in no 
 
 `cereal` of 120 Mb at 25x (seed 28131) chose no rule. With a heterozygosity of 0.00007 it was written as 141.5 Mb in 368 contigs, and is now 121.9 Mb in 88. Its NGA50 stays 21.1 Mb, and its misjoins fell from 13 to 9.
 The inbred one has 120.4 Mb in 44 contigs, with one misjoin, both before and after.
+
+## Why the first rule is withdrawn
+
+A second tester tried two subgenomes that are 0.2% apart, with a heterozygosity of 0.0001 at 30x. Five of seven seeds of 3 Mb then had 10% to 48% of the genome only in the alternates, and all three of 12 Mb had 16% to 45%.
+No warning came, and `--genome-size` did not help. At 0.5% apart one seed of eleven lost 38%, and at 1% to 2% none did. The four samples of subgenomes above had missed that.
+
+The likely cause, which was not traced, is that the removed ways are then the other subgenome's. Their weight doubles the full depth, and true copies look thin. A depth that is taken from the bubbles cannot tell which kind they are.
+So both copies stay in the contigs, which loses nothing, and `--haplotypes collapse` lets the user decide. The test of the rule has gone with it, and the tester's sample is a test instead.
+Counting only the removed ways that have no bubbles of their own has not been tried.

@@ -53,10 +53,10 @@ fn one_haplotype_is_in_the_contigs_and_the_other_in_the_alternates() {
     }
 }
 
-/// Checks that a chromosome of 3 Mb without repeats becomes one contig of its length.
-fn assert_written_once(options: &str) {
+#[test]
+fn a_short_draft_is_not_purged_for_overlapping_its_neighbour() {
     let genome = "--ploidy 1 --transposons 0 --satellites 0 --organelles 0 --genome-size 3M";
-    let sandbox = plant(&format!("{genome} --long-reads hifi --long-coverage 30 {options}"));
+    let sandbox = plant(&format!("{genome} --long-reads hifi --long-coverage 30 --heterozygosity 0.0003 --seed 2"));
     sandbox.run("assemble -t 3 --nodes 2 -o out long.fq");
     let run = sandbox.json("out/run.json");
     let (contigs, bases) = (run["contigs"].as_u64().unwrap(), run["contig_bases"].as_u64().unwrap());
@@ -64,13 +64,13 @@ fn assert_written_once(options: &str) {
 }
 
 #[test]
-fn a_nearly_inbred_sample_is_written_once() {
-    assert_written_once("--heterozygosity 0.00005 --seed 1");
-}
-
-#[test]
-fn a_short_draft_is_not_purged_for_overlapping_its_neighbour() {
-    assert_written_once("--heterozygosity 0.0003 --seed 2");
+fn close_subgenomes_of_a_nearly_inbred_sample_are_both_in_the_contigs() {
+    let sandbox = Sandbox::new();
+    let genome = "--profile cereal --genome-size 3M --ploidy 2 --divergence 0.002 --heterozygosity 0.0001 --seed 775";
+    sandbox.run(&format!("simulate {genome} --coverage 0.1 --long-reads hifi --long-coverage 30 -o ."));
+    sandbox.run("assemble -t 3 --nodes 2 -o out long.fq");
+    let bases = sandbox.json("out/run.json")["contig_bases"].as_u64().unwrap();
+    assert!(bases.abs_diff(3_000_000) < 150_000, "{bases}");
 }
 
 #[test]

@@ -6,7 +6,6 @@
 mod pieces;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use self::pieces::Pieces;
 use super::COMPRESSED_PERCENT;
@@ -126,27 +125,11 @@ fn weight_and_span(members: &[Member]) -> [i64; 2] {
     [members.iter().map(|it| i64::from(it.weight)).sum(), span.max(1)]
 }
 
-/// The depth of both haplotypes together. It is at least the upper quartile, since many drafts may hold only one.
-///
-/// In a nearly inbred sample, hardly a window is without a bubble. So it is also at least the median of the drafts that cleaning has
-/// left, with the weight that it has removed beside them.
-fn full_depth(drafts: &[Draft], alternates: &[Draft]) -> i64 {
-    let mut removed = BTreeMap::<_, i64>::new();
-    for draft in drafts.iter().chain(alternates) {
-        let (ends, [weight, _]) = (draft.beside.iter().flatten(), weight_and_span(&draft.members));
-        let share = weight / ends.clone().count().max(1) as i64;
-        ends.for_each(|end| *removed.entry(end.vertex.read()).or_default() += share);
-    }
-    let (mut own, mut whole) = (Vec::new(), Vec::new());
-    for draft in drafts {
-        for window in draft.members.chunks(WINDOW_MEMBERS) {
-            let [weight, span] = weight_and_span(window);
-            let beside = window.iter().filter_map(|it| removed.get(&it.entry.to.read())).sum::<i64>();
-            own.push((weight * DEPTH_SPAN / span, window.len()));
-            whole.extend((draft.beside == [None; 2]).then_some(((weight + beside) * DEPTH_SPAN / span, window.len())));
-        }
-    }
-    quantile(own, 75).max(quantile(whole, 50))
+/// The depth of both haplotypes together. It is the upper quartile, since many drafts may hold only one.
+fn full_depth(drafts: &[Draft]) -> i64 {
+    let depth = |[weight, span]: [i64; 2]| weight * DEPTH_SPAN / span;
+    let windows = drafts.iter().flat_map(|draft| draft.members.chunks(WINDOW_MEMBERS));
+    quantile(windows.map(|window| (depth(weight_and_span(window)), window.len())).collect(), 75)
 }
 
 /// What the user has said about the haplotypes.
@@ -205,7 +188,7 @@ pub fn purged(
         && fits_size.is_none()
         && 2 * pairs().filter(|run| run.is_near()).map(Run::span).sum::<i64>() < in_pairs;
     let haplotype_depth = quantile(pairs().map(|run| (run.depth(&drafts), run.sections)).collect(), 50);
-    let (full_depth, mut pieces) = (full_depth(&drafts, &alternates), Pieces::default());
+    let (full_depth, mut pieces) = (full_depth(&drafts), Pieces::default());
     // Two drafts that each have the reads of both haplotypes are two copies.
     let is_allele = |run: &Run| is_heterozygous && is_pair(run) && 3 * run.depth(&drafts) < 5 * haplotype_depth;
     for (number, runs) in runs.iter_mut().enumerate().filter(|it| is_novel(it.0 as u32) && !is_variant[it.0]) {
