@@ -364,6 +364,33 @@ impl<'a, T: Text> Parser<'a, T> {
         Ok(true)
     }
 
+    /// Does what [`Self::fasta_letters`] does, but takes many lines at once if they are equally wide and have nothing but the alphabet.
+    pub fn many_fasta_letters(&mut self, letters: &mut Vec<u8>) -> Result<bool, Cause> {
+        /// So much is copied in vain, at most, for a line that has to be read by itself.
+        const MOST_BYTES: usize = 8 << 10;
+        let (text, before) = (self.window.peek(0)?, letters.len());
+        let text = &text[..text.len().min(MOST_BYTES)];
+        if self.then == Then::NextLine
+            && let Some(width @ 1..) = memchr::memchr(b'\n', text)
+            && text[width - 1].is_ascii_alphabetic()
+        {
+            let lines = text.chunks_exact(width + 1).take_while(|line| line[width] == b'\n');
+            lines.for_each(|line| letters.extend_from_slice(&line[..width]));
+            let new = &letters[before..];
+            let count = match is_alphabetic(new) {
+                true => new.len() / width,
+                false => new.chunks(width).take_while(|line| is_alphabetic(line)).count(),
+            };
+            letters.truncate(before + count * width);
+            self.window.consume(count * (width + 1));
+            self.letters += (count * width) as u64;
+            if count > 0 {
+                return Ok(true);
+            }
+        }
+        self.fasta_letters(letters)
+    }
+
     fn count_records(&mut self, count: u64) {
         self.records_before = self.records_before.map(|before| before + count);
     }
@@ -451,33 +478,6 @@ impl<'a, T: Text> Parser<'a, T> {
 
     /// Does the same for one piece. Spaces and tabs at its end are left out, unless a later piece shows that the line goes on.
     #[inline]
-    /// Does the same, but takes many lines at once if they are equally wide and have nothing but the alphabet.
-    pub fn many_fasta_letters(&mut self, letters: &mut Vec<u8>) -> Result<bool, Cause> {
-        /// So much is copied in vain, at most, for a line that has to be read by itself.
-        const MOST_BYTES: usize = 8 << 10;
-        let (text, before) = (self.window.peek(0)?, letters.len());
-        let text = &text[..text.len().min(MOST_BYTES)];
-        if self.then == Then::NextLine
-            && let Some(width @ 1..) = memchr::memchr(b'\n', text)
-            && text[width - 1].is_ascii_alphabetic()
-        {
-            let lines = text.chunks_exact(width + 1).take_while(|line| line[width] == b'\n');
-            lines.for_each(|line| letters.extend_from_slice(&line[..width]));
-            let new = &letters[before..];
-            let count = match is_alphabetic(new) {
-                true => new.len() / width,
-                false => new.chunks(width).take_while(|line| is_alphabetic(line)).count(),
-            };
-            letters.truncate(before + count * width);
-            self.window.consume(count * (width + 1));
-            self.letters += (count * width) as u64;
-            if count > 0 {
-                return Ok(true);
-            }
-        }
-        self.fasta_letters(letters)
-    }
-
     fn piece(&mut self, take: &mut impl FnMut(&[u8]) -> Result<(), Damage>) -> Result<(u64, Then), Cause> {
         let (piece, then) = self.window.piece_of_line()?;
         let length = piece.iter().rposition(|byte| !matches!(byte, b' ' | b'\t')).map_or(0, |last| last + 1);
