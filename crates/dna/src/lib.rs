@@ -1,4 +1,4 @@
-//! K-mers, packed sequences and the k-mer spectrum. The choice of vector instructions and prefetching are here too,
+//! K-mers, packed sequences and the k-mer spectrum. Vector instructions, prefetching and checked narrowing are here too,
 //! since the kernels of several crates need them.
 //!
 //! A base is two bits: A = 0, C = 1, G = 2, T = 3, so its complement is `base ^ 3`. Every packed form puts the first
@@ -11,6 +11,7 @@ mod digests;
 mod instructions;
 mod kmer;
 mod letters;
+mod narrow;
 mod prefetch;
 mod solid;
 mod spectrum;
@@ -21,6 +22,7 @@ pub use digests::KmerLanes;
 pub use instructions::Instructions;
 pub use kmer::{Kmer, mix, reverse_complement_word};
 pub use letters::{LETTERS, base_of, spell_word};
+pub use narrow::{narrow, narrow_to_bits};
 pub use prefetch::prefetch;
 pub use solid::{STRANDED_COUNTS, Solid, SolidStretch, Solids};
 pub use spectrum::Spectrum;
