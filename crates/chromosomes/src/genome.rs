@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use thresh_dna::GREATEST_K;
+use thresh_dna::{GREATEST_K, narrow};
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Contigs, IdRanges, SequenceBuf, page_ranges};
 use thresh_reads::{Batch, Labels};
@@ -62,10 +62,11 @@ impl Genome {
                     let (start, filled) = (first_new.saturating_sub(GREATEST_K - 1), draft.bases.sequence().len());
                     if first_new > 0 || filled >= thresh_graph::PAGE_BASES {
                         pages.push(std::mem::take(&mut draft).store(team)?);
-                        draft.marks.repeated = (first_new - start) as u32;
+                        draft.marks.repeated = narrow(first_new - start);
                     }
                     let (Draft { bases, marks, begun }, mut name) = (&mut draft, Vec::new());
-                    let place = |within: usize| (bases.sequence().len() + within.clamp(start, end) - start) as u32;
+                    let place =
+                        |within: usize| narrow::<u32>(bases.sequence().len() + within.clamp(start, end) - start);
                     if first_new == 0 {
                         names.write(&mut name, b"", number);
                         begun.push((String::from_utf8_lossy(&name).into_owned(), place(0) - marks.repeated));
@@ -93,16 +94,16 @@ impl Genome {
     ) -> Result<Self> {
         let pages = team.map(batches, |index| {
             let ((Labels { names, repeated, spelling, .. }, batch), mut draft) = (get(index)?, Draft::default());
-            draft.marks = Marks { repeated: repeated as u32, stretches: Vec::new(), spelling };
+            draft.marks = Marks { repeated: narrow(repeated), stretches: Vec::new(), spelling };
             for (number, (name, read)) in names.into_iter().zip(batch.packed_reads()).enumerate() {
                 let first = draft.bases.sequence().len();
                 if !read.is_empty() && (number > 0 || repeated == 0) {
-                    draft.begun.push((name, (first - repeated) as u32));
+                    draft.begun.push((name, narrow(first - repeated)));
                 }
                 draft
                     .marks
                     .stretches
-                    .extend(read.stretches().map(|it| (first + it.start) as u32..(first + it.end) as u32));
+                    .extend(read.stretches().map(|it| narrow(first + it.start)..narrow(first + it.end)));
                 draft.bases.append(SequenceBuf::from_windows(read.len(), |at| read.word(at)).sequence(), 0..read.len());
             }
             draft.store(team)

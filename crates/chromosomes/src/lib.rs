@@ -17,7 +17,7 @@
 //! # Memory
 //!
 //! All that grows with the input is in the pool, but for what one task holds. A region or the backbone takes about 100 bytes for each
-//! of its contacts, whose number is [bounded](thresh_rules::chromosomes::regions::Bounds). A home takes 8 bytes for each kilobase of its
+//! of its contacts, whose number is [bounded](thresh_rules::chromosomes::regions::Bounds). A home takes 16 bytes for each kilobase of its
 //! contigs, and a chromosome 2 MB, with 3 bytes for each of its contigs.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -47,7 +47,8 @@ use crate::relative::Relative;
 use crate::sections::Sections;
 pub use crate::text::{Scaffolds, Total};
 
-/// Is given the number of a library, that of one of its batches in the whole job, and that batch.
+/// Is given the number of a library, that of one of its batches in the whole job, and that batch. No batch of another library has
+/// a number between two of its own.
 pub type VisitBatch<'a> = dyn Fn(usize, usize, &Batch) -> Result<()> + Sync + 'a;
 
 /// The libraries of Hi-C.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use thresh_dna::narrow;
 use thresh_graph::Sequence;
 use thresh_reads::Spelling;
 use thresh_rules::chromosomes::scaffolds::complement;
@@ -27,7 +28,7 @@ impl Page<'_> {
     /// Appends the record of some of the letters, which can be spelt but has no seeds.
     pub fn write_part(&self, range: Range<usize>, out: &mut Vec<Word>) {
         let marks =
-            Marks { spelling: self.marks.spelling.part(range.start as u32..range.end as u32), ..Marks::default() };
+            Marks { spelling: self.marks.spelling.part(narrow(range.start)..narrow(range.end)), ..Marks::default() };
         Page { bases: self.bases.part(range).sequence(), marks }.write(out);
     }
 

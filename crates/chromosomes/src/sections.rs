@@ -63,9 +63,11 @@ impl Sections {
             team.map(placed.non_empty(), |bucket| Ok((bucket * nodes + rank, chromosome(team, &placed, bucket)?)))?,
         );
         let sections = Vec::from_iter(laid.iter().map(|&(number, (section, _))| (number, section)));
-        let own = laid.into_iter().flat_map(|(number, (_, lists))| repeat(number).zip(lists)).collect();
-        let (mut all, mut before) = (vec![Section::default(); chromosomes + nodes * homes], vec![Totals::default()]);
-        team.all_gather(sections)?.into_iter().flatten().for_each(|(number, section)| all[number] = section);
+        let sections = BTreeMap::from_iter(team.all_gather(sections)?.into_iter().flatten());
+        let (chromosomes, numbers) = (sections.range(..chromosomes).count(), Vec::from_iter(sections.keys().copied()));
+        let place_of = |number| numbers.partition_point(|&it| it < number);
+        let own = laid.into_iter().flat_map(|(number, (_, lists))| repeat(place_of(number)).zip(lists)).collect();
+        let (all, mut before) = (Vec::from_iter(sections.into_values()), vec![Totals::default()]);
         for (number, section) in all.iter().enumerate() {
             before.push(before[number]);
             before[number + 1] += section.totals;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use thresh_dna::mix;
+use thresh_dna::{mix, narrow};
 use thresh_exchange::{Later, Result, Team};
 use thresh_graph::Text;
 use thresh_rules::agp::AGP_HEADER;
@@ -23,7 +23,7 @@ const TILE_LETTERS: u64 = 1 << 20;
 
 /// The bucket of the tile that has a letter.
 pub(crate) fn tile_of(letter: u64) -> BucketId {
-    (letter / TILE_LETTERS) as BucketId
+    narrow(letter / TILE_LETTERS)
 }
 
 /// A quantity that must be conserved.

@@ -1,16 +1,17 @@
 //! Places the pairs, keeps one in each pixel, and brings both ends of each contact to their homes.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use thresh_dna::mix;
+use serde::{Deserialize, Serialize};
+use thresh_dna::{mix, narrow_to_bits};
 use thresh_exchange::{Result, Team};
 use thresh_reads::Batch;
 use thresh_rules::chromosomes::contacts::{Hit, Ligation, PLACE_BITS, PairCounts, seeds_of_mate};
 use thresh_rules::chromosomes::figures::Figures;
 use thresh_rules::chromosomes::picture::Picture;
-use thresh_rules::chromosomes::seeds::{Seeding, Site};
+use thresh_rules::chromosomes::seeds::{ReadLengths, ReadSeedings, Site};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, all_to_all, together};
 
 use crate::Libraries;
@@ -39,8 +40,9 @@ pub(crate) struct Delivered {
 impl Contacts {
     /// Places the pairs of one library or more. The whole team must call this.
     pub fn place(team: &Team, contigs: &Genome, libraries: &Libraries) -> Result<Self> {
-        let ids = MateIds::of(libraries);
-        let (libraries, ligations) = ligations(team, hits(team, contigs, libraries, ids)?, libraries, ids)?;
+        let survey = Survey::of(team, libraries)?;
+        let (ids, seedings) = (&MateIds::new(&survey), &survey.lengths.seedings());
+        let (libraries, ligations) = ligations(team, hits(team, contigs, libraries, ids, seedings)?, libraries, ids)?;
         let is_used = Vec::from_iter(libraries.iter().map(|it| it.verdict().is_ok()));
         let lists = team.map(ligations.non_empty(), |bucket| {
             let (pixels, mut words) = (one_in_each_pixel(&ligations, bucket, &is_used)?, Vec::new());
@@ -119,53 +121,74 @@ fn one_in_each_pixel(ligations: &Inbox, bucket: usize, is_used: &[bool]) -> Resu
     Ok(pixels)
 }
 
-/// Gives each mate a number that says its library, its batch and its place there. The two of a pair differ in the lowest bit.
-#[derive(Clone, Copy)]
+/// What a first pass over the batches finds.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Survey {
+    lengths: ReadLengths,
+    /// The mates in the largest batch.
+    most_mates: u64,
+    /// The number of the first batch of each library that has any.
+    first_batches: BTreeMap<usize, usize>,
+}
+
+impl Survey {
+    fn of(team: &Team, libraries: &Libraries) -> Result<Self> {
+        let own = Mutex::new(Self::default());
+        (libraries.scan)(&|library, number, batch| {
+            let mut lengths = ReadLengths::default();
+            batch.pairs().for_each(|pair| lengths.add(pair.map(|mate| mate.len())));
+            let most_mates = (2 * lengths.pairs()).max(2);
+            own.lock().add(Self { lengths, most_mates, first_batches: [(library, number)].into() });
+            Ok(())
+        })?;
+        team.all_reduce(own.into_inner(), |mut all, more| {
+            all.add(more);
+            all
+        })
+    }
+
+    fn add(&mut self, other: Self) {
+        self.lengths += other.lengths;
+        self.most_mates = self.most_mates.max(other.most_mates);
+        for (library, number) in other.first_batches {
+            self.first_batches.entry(library).and_modify(|it| *it = number.min(*it)).or_insert(number);
+        }
+    }
+}
+
+/// Gives each mate a number that says its batch and its place there. The two of a pair differ in the lowest bit.
 struct MateIds {
-    libraries: u64,
+    per_batch: u64,
+    /// The first number of each library that has any batch, and that library. They are ascending.
+    firsts: Vec<(u64, usize)>,
 }
 
 impl MateIds {
-    /// A batch has less than 4 GB of text, in which a read takes at least 16 bytes if it has a seed.
-    const PLACE_IN_BATCH_BITS: u32 = 28;
-
-    fn of(libraries: &Libraries) -> Self {
-        Self { libraries: libraries.totals.len() as u64 }
+    fn new(survey: &Survey) -> Self {
+        let mut ids = Self { per_batch: survey.most_mates, firsts: Vec::new() };
+        ids.firsts = survey.first_batches.iter().map(|(&library, &batch)| (ids.first_of(batch), library)).collect();
+        ids.firsts.sort_unstable();
+        ids
     }
 
-    fn first_of(self, library: usize, batch: usize) -> u64 {
-        let number = batch as u64 * self.libraries + library as u64;
-        assert!(number.leading_zeros() >= Self::PLACE_IN_BATCH_BITS + PLACE_BITS, "there are too many batches of Hi-C");
-        number << Self::PLACE_IN_BATCH_BITS
+    /// A number shares its word with a place in the mate.
+    fn first_of(&self, batch: usize) -> u64 {
+        narrow_to_bits((batch as u128 + 1) * u128::from(self.per_batch), u64::BITS - PLACE_BITS) - self.per_batch
     }
 
-    fn library_of(self, mate: u64) -> usize {
-        ((mate >> Self::PLACE_IN_BATCH_BITS) % self.libraries) as usize
+    fn library_of(&self, mate: u64) -> usize {
+        self.firsts[self.firsts.partition_point(|it| it.0 <= mate) - 1].1
     }
-}
-
-/// Gives those of each library.
-fn seedings(team: &Team, libraries: &Libraries) -> Result<Vec<Seeding>> {
-    let own = Mutex::new(vec![0; libraries.totals.len()]);
-    (libraries.scan)(&|library, _, batch| {
-        let shorter: u64 = batch.pairs().map(|[one, other]| one.len().min(other.len()) as u64).sum();
-        own.lock()[library] += shorter;
-        Ok(())
-    })?;
-    let add = |all: Vec<u64>, more: Vec<u64>| all.iter().zip(more).map(|(all, more)| all + more).collect();
-    let shorter = team.all_reduce(own.into_inner(), add)?;
-    Ok(libraries.totals.iter().zip(shorter).map(|([mates, _], bases)| Seeding::for_reads(mates / 2, bases)).collect())
 }
 
 /// Looks up the seeds of all mates. Gives the id and a hit of a mate for each that is found, in the bucket of its pair.
-fn hits(team: &Team, contigs: &Genome, libraries: &Libraries, ids: MateIds) -> Result<Inbox> {
-    let (mates, seedings) = (libraries.totals.iter().map(|it| it[0]).sum::<u64>(), seedings(team, libraries)?);
-    let distinct = BTreeSet::from_iter(seedings.iter().copied());
-    let seeds = distinct.iter().map(|it| contigs.bases() / it.one_in as u64).sum();
+fn hits(team: &Team, contigs: &Genome, libraries: &Libraries, ids: &MateIds, seedings: &ReadSeedings) -> Result<Inbox> {
+    let mates = libraries.totals.iter().map(|it| it[0]).sum::<u64>();
+    let seeds = seedings.all().iter().map(|it| contigs.bases() / it.one_in as u64).sum();
     let ([index, asked], []) = together(team, [seeds::layout(team, seeds); 2], |[index, asked]| {
-        distinct.iter().try_for_each(|&seeding| seeds::send(contigs, seeding, index))?;
-        (libraries.scan)(&|library, number, batch| {
-            asked.with_outbox(|outbox| ask(batch, ids.first_of(library, number), seedings[library], outbox))
+        seedings.all().iter().try_for_each(|&seeding| seeds::send(contigs, seeding, index))?;
+        (libraries.scan)(&|_, number, batch| {
+            asked.with_outbox(|outbox| ask(batch, ids.first_of(number), seedings, outbox))
         })
         .map(|()| [])
     })?;
@@ -184,9 +207,10 @@ fn hits(team: &Team, contigs: &Genome, libraries: &Libraries, ids: MateIds) -> R
     Ok(hits)
 }
 
-fn ask(batch: &Batch, first_id: u64, seeding: Seeding, outbox: &mut Outbox) -> Result<()> {
+fn ask(batch: &Batch, first_id: u64, seedings: &ReadSeedings, outbox: &mut Outbox) -> Result<()> {
     let (mut id, mut questions) = (first_id, Vec::new());
-    for pair in batch.pairs().filter(|pair| pair.iter().all(|mate| mate.len() >= seeding.k)) {
+    for pair in batch.pairs() {
+        let Some(seeding) = seedings.of_pair(pair.each_ref().map(|mate| mate.len())) else { continue };
         for mate in pair {
             let mut note = |seed| questions.push([Site::of(seed, 0).0 | id << PLACE_BITS, seed.key]);
             mate.stretches().for_each(|stretch| seeds_of_mate(seeding, stretch, |at| mate.word(at), &mut note));
@@ -198,30 +222,35 @@ fn ask(batch: &Batch, first_id: u64, seeding: Seeding, outbox: &mut Outbox) -> R
 }
 
 /// Gives the counts of each library, and the library and the hits of each ligation in the bucket of its pixel.
-fn ligations(team: &Team, hits: Inbox, libraries: &Libraries, ids: MateIds) -> Result<(Vec<PairCounts>, Inbox)> {
+fn ligations(team: &Team, hits: Inbox, libraries: &Libraries, ids: &MateIds) -> Result<(Vec<PairCounts>, Inbox)> {
     const NO_HIT: Hit = Hit(u64::MAX);
+    let add = |all: &mut Vec<PairCounts>, more: Vec<PairCounts>| {
+        all.iter_mut().zip(more).for_each(|(all, more)| *all += more)
+    };
     let layout = BucketLayout::for_words(team, hits.team_words() / (2 * HITS_PER_MATE));
-    let (own, ligations) = all_to_all(team, layout, hits.indices(), |bucket, outbox| {
+    let none = vec![PairCounts::default(); libraries.totals.len()];
+    let own = Mutex::new(none.clone());
+    let (_, ligations) = all_to_all(team, layout, hits.indices(), |bucket, outbox| {
         let (hits, mut firsts) = (hits.take(bucket)?, HashMap::<u64, [Hit; 2]>::default());
         firsts.reserve(hits.words() / 8);
         for [mate, hit] in hits.records::<[u64; 2]>() {
             let first = &mut firsts.entry(mate & !1).or_insert([NO_HIT; 2])[mate as usize % 2];
             *first = Hit(hit).min(*first);
         }
-        let mut counts = vec![PairCounts::default(); ids.libraries as usize];
+        let mut counts = none.clone();
         for (mate, firsts) in firsts.into_iter().filter(|it| !it.1.contains(&NO_HIT)) {
             let library = ids.library_of(mate);
             if let Some(ligation @ Ligation([one, other])) = counts[library].add_placed(firsts) {
                 outbox.send_by_hash(ligation.pixel(), &[library as u64, one.0, other.0])?;
             }
         }
-        Ok(counts)
+        add(&mut own.lock(), counts);
+        Ok(())
     })?;
-    let add = |mut all: Vec<PairCounts>, more: Vec<PairCounts>| {
-        all.iter_mut().zip(more).for_each(|(all, more)| *all += more);
+    let placed = team.all_reduce(own.into_inner(), |mut all, more| {
+        add(&mut all, more);
         all
-    };
-    let placed = team.all_reduce(own.into_iter().reduce(add).expect("each node has a bucket"), add)?;
+    })?;
     let counts =
         placed.into_iter().zip(&libraries.totals).map(|(it, [mates, _])| PairCounts { pairs: mates / 2, ..it });
     Ok((counts.collect(), ligations))

@@ -39,7 +39,7 @@ pub(crate) fn order(
     if regions == 1 {
         return Ok(problem.order(&problem.label(None, |_, _| Some(0))?, false)?.0);
     }
-    let mut labels = problem.label(None, |piece, _| bounds.first_label(piece))?;
+    let mut labels = problem.label(None, |piece, _| bounds.first_label(piece, depth))?;
     for _ in 0..GROWING_ROUNDS {
         labels = problem.vote(&labels)?;
     }

@@ -306,15 +306,20 @@ fn a_chromosome_of_more_contigs_than_are_sorted_at_once_is_in_order() {
     assert_eq!(whole_chromosomes(&sample, &result), [("chr1".to_owned(), 0, false)]);
 }
 
+/// The same pairs, whose first mates are cut to a length.
+fn shortened(library: &[Batch], len: usize) -> Vec<Batch> {
+    let cut = |batch: &Batch| {
+        let mates = Vec::from_iter(batch.reads());
+        Batch::from_pairs(mates.chunks(2).map(|it| [it[0][..len].to_vec(), it[1].to_vec()]), false)
+    };
+    library.iter().map(cut).collect()
+}
+
 #[test]
 fn each_library_is_placed_by_seeds_that_fit_its_shorter_mates() {
     let mut sample = usual_sample(12);
     let (long, other) = (sample.hic(50_000), sample.hic(5_000));
-    let cut = |batch: &Batch| {
-        let mates = Vec::from_iter(batch.reads());
-        Batch::from_pairs(mates.chunks(2).map(|it| [it[0][..36].to_vec(), it[1].to_vec()]), false)
-    };
-    let result = ordered(&sample, vec![long, other.iter().map(cut).collect()], None, Bounds::USUAL);
+    let result = ordered(&sample, vec![long, shortened(&other, 36)], None, Bounds::USUAL);
     let counts = result.figures.libraries;
     assert!(counts.iter().all(|it| 10 * it.placed > 9 * it.pairs && it.verdict().is_ok()), "{counts:?}");
 }
@@ -384,4 +389,24 @@ fn a_lane_of_duplicates_changes_nothing() {
     let alone = reference::scaffold(&sample.contigs, &alone, Bounds::USUAL, &Options::DEFAULT);
     let both = ordered(&sample, vec![library[..4].to_vec(), library], None, Bounds::USUAL);
     assert!(alone.texts.is_some() && both.texts == alone.texts && both.figures.contacts == alone.figures.contacts);
+}
+
+#[test]
+fn lanes_of_unequal_reads_give_what_one_lane_with_all_of_them_does() {
+    let mut sample = usual_sample(23);
+    let (long, short) = (sample.hic(20_000), shortened(&sample.hic(20_000), 92));
+    let together = ordered(&sample, vec![[&long[..], &short].concat()], None, Bounds::USUAL);
+    let apart = ordered(&sample, vec![long, short], None, Bounds::USUAL);
+    assert!(apart.texts.is_some() && apart.texts == together.texts && apart.contacts == together.contacts);
+}
+
+#[test]
+fn the_pairs_of_ten_thousand_lanes_are_counted_for_their_own() {
+    let mut sample = usual_sample(24);
+    let mates = Vec::from_iter(sample.hic(30_000).iter().flat_map(Batch::reads));
+    let batch = |pair: &[Vec<u8>]| Batch::from_pairs([[&pair[0], &pair[1]]], false);
+    let lanes = Vec::from_iter(mates.chunks(6).map(|lane| Vec::from_iter(lane.chunks(2).map(batch))));
+    let counts = ordered(&sample, lanes, None, Bounds::USUAL).figures.libraries;
+    assert!(counts.len() >= 10_000 && counts[..10_000].iter().all(|it| it.pairs == 3 && it.placed <= 3));
+    assert!(counts.iter().map(|it| it.placed).sum::<u64>() > 27_000);
 }

@@ -9,7 +9,7 @@ use thresh_rules::chromosomes::figures::Figures;
 use thresh_rules::chromosomes::order::{Seat, Setting};
 use thresh_rules::chromosomes::pieces::{Depth, Piece, Profile, Spanning};
 use thresh_rules::chromosomes::regions::{Backbone, Bounds, GROWING_ROUNDS, Votes, order_region};
-use thresh_rules::chromosomes::seeds::{Seeding, Site};
+use thresh_rules::chromosomes::seeds::{ReadLengths, Seeding, Site};
 use thresh_rules::chromosomes::{Contact, Distances, Position};
 
 use super::genome::Genome;
@@ -19,19 +19,20 @@ pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut 
     if libraries.is_empty() {
         return Vec::new();
     }
-    let seedings = Vec::from_iter(libraries.iter().map(|batches| {
-        let shorter = batches.iter().flat_map(Batch::pairs).map(|[one, other]| one.len().min(other.len()) as u64);
-        let (pairs, bases) = shorter.fold((0, 0), |(pairs, bases), len| (pairs + 1, bases + len));
-        Seeding::for_reads(pairs, bases)
-    }));
-    let (sites, mut contacts) = (genome.unique_seeds(&seedings.iter().copied().collect()), Vec::new());
+    let mut lengths = ReadLengths::default();
+    libraries.iter().flatten().flat_map(Batch::pairs).for_each(|pair| lengths.add(pair.map(|mate| mate.len())));
+    let seedings = lengths.seedings();
+    let (sites, mut contacts) = (genome.unique_seeds(&seedings.all().iter().copied().collect()), Vec::new());
     let first_hit = |mate: PackedRead, seeding: Seeding| {
         let mut seeds = Vec::new();
         mate.stretches().for_each(|it| seeds_of_mate(seeding, it, |at| mate.word(at), |seed| seeds.push(seed)));
         seeds.iter().find_map(|&seed| Some(Hit::new(Site::of(seed, 0), *sites.get(&seed.key)?)))
     };
-    for (library, batches) in libraries.iter().enumerate() {
-        let first_hits = |pair: [PackedRead; 2]| pair.map(|mate| first_hit(mate, seedings[library]));
+    for batches in libraries {
+        let first_hits = |pair: [PackedRead; 2]| {
+            let seeding = seedings.of_pair(pair.each_ref().map(|mate| mate.len()));
+            pair.map(|mate| first_hit(mate, seeding?))
+        };
         let hits: Vec<_> = batches.par_iter().flat_map_iter(|it| it.pairs().map(first_hits)).collect();
         let mut counts = PairCounts { pairs: hits.len() as u64, ..PairCounts::default() };
         let ligations = hits.into_iter().filter_map(|[first, second]| counts.add_placed([first?, second?]));
@@ -55,7 +56,7 @@ pub(super) fn order(genome: &Genome, contacts: &[Contact], depth: Depth, bounds:
     let (regions, usable) = (bounds.regions(depth), || pieces.iter().map(|it| it.is_usable(depth).then_some(it)));
     let mut labels = Vec::from_iter(usable().map(|piece| piece.map(|_| 0)));
     if regions > 1 {
-        labels = usable().map(|piece| bounds.first_label(piece?)).collect();
+        labels = usable().map(|piece| bounds.first_label(piece?, depth)).collect();
         (0..GROWING_ROUNDS).for_each(|_| problem.vote(&mut labels));
         labels =
             usable().zip(labels).map(|(piece, label)| Some(label.unwrap_or(piece?.ends.start) % regions)).collect();

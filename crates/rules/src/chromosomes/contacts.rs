@@ -146,7 +146,8 @@ impl fmt::Display for NotHiC {
         match self {
             Self::Unplaced(PairCounts { pairs, placed, .. }) => write!(
                 out,
-                "only {placed} of its {pairs} pairs lie in the contigs; check that it is of the same sample"
+                "only {placed} of its {pairs} pairs lie in the contigs; check that it is of the same sample, and that its \
+                 reads are not far shorter than those of the other lanes"
             ),
             Self::Short => out.write_str(
                 "its mates lie side by side, like those of ordinary pairs; check that it is Hi-C, and that its ligation worked",

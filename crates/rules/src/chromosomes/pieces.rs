@@ -83,7 +83,7 @@ impl Piece {
 /// The contacts between the two flanks of places, and the products of the flanks' ends, summed over those places.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spanning {
-    contacts: u64,
+    contacts: u128,
     products: u128,
 }
 
@@ -94,14 +94,14 @@ impl Spanning {
     }
 }
 
-/// How the contacts are spread along one contig. It takes 8 bytes for each kilobase.
+/// How the contacts are spread along one contig. It takes 16 bytes for each kilobase.
 #[derive(Serialize, Deserialize)]
 pub struct Profile {
     contig: Range<Position>,
     flank: usize,
     /// The ends before each bin, and the contacts between the flanks that meet at its start. Until the profile is
     /// [summed](Self::sum), each is the difference from the bin before.
-    bins: Vec<(u32, i32)>,
+    bins: Vec<(u64, i64)>,
 }
 
 impl Profile {
@@ -147,12 +147,12 @@ impl Profile {
     fn spanning(&self, bin: usize) -> Spanning {
         let [first, here, last] = [bin.saturating_sub(self.flank), bin, (bin + self.flank).min(self.bins.len() - 1)]
             .map(|it| self.bins[it].0);
-        Spanning { contacts: self.bins[bin].1 as u64, products: u128::from(here - first) * u128::from(last - here) }
+        Spanning { contacts: self.bins[bin].1 as u128, products: u128::from(here - first) * u128::from(last - here) }
     }
 
     /// The number of ends in the contig.
     pub fn ends(&self) -> u64 {
-        self.bins[self.bins.len() - 1].0.into()
+        self.bins[self.bins.len() - 1].0
     }
 
     /// How many of those lie before a position that has one, if they are spread evenly within each bin.
@@ -160,7 +160,7 @@ impl Profile {
     pub fn stretch(&self, position: Position) -> u64 {
         let (bin, within) = (self.bin_of(position), (position - self.contig.start) % BIN);
         let width = BIN.min(self.contig.end - (position - within));
-        u64::from(self.bins[bin].0) + u64::from(self.bins[bin + 1].0 - self.bins[bin].0) * within / width
+        self.bins[bin].0 + (self.bins[bin + 1].0 - self.bins[bin].0) * within / width
     }
 
     /// The pieces of the contig, whose first stretched position is given. `usual` is the sum over all contigs.
@@ -183,7 +183,7 @@ impl Profile {
         }
         let bounds = Vec::from_iter([0].into_iter().chain(cuts).chain([self.bins.len() - 1]));
         let position = |bin: usize| self.contig.end.min(self.contig.start + bin as u64 * BIN);
-        let end = |bin: usize| first_end + u64::from(self.bins[bin].0);
+        let end = |bin: usize| first_end + self.bins[bin].0;
         let piece = |two: &[usize]| Piece { bases: position(two[0])..position(two[1]), ends: end(two[0])..end(two[1]) };
         bounds.windows(2).map(piece).collect()
     }

@@ -24,14 +24,16 @@ pub const GROWING_ROUNDS: usize = 5;
 /// So many labels make one of those.
 const LABELS_PER_REGION: u64 = 8;
 /// A piece takes no label for fewer contacts.
-const LEAST_VOTES: u32 = 3;
+const LEAST_VOTES: u64 = 3;
 /// A genome has at most so many scaffolds that are longer than one part in so many. The contigs of any others stay unplaced.
 pub const MOST_SCAFFOLDS: u64 = 1 << 15;
+/// So the scaffold that the pieces of one label make is four times as long as it must be.
+const MOST_REGIONS: u64 = MOST_SCAFFOLDS / LABELS_PER_REGION / 4;
 
 /// The sizes of the problems. Tests lower them, so that a small genome has several regions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {
-    /// A region has about so many ends, and is ordered by at most about so many contacts.
+    /// A region has about so many ends unless there would be too many, and is ordered by at most about so many contacts.
     pub region_ends: u64,
     /// The backbone is ordered by a sample of all contacts that has at most about so many.
     pub backbone_contacts: u64,
@@ -50,12 +52,12 @@ impl Bounds {
 
     /// The number of regions.
     pub fn regions(self, depth: Depth) -> u64 {
-        depth.ends.div_ceil(self.region_ends).max(1)
+        depth.ends.div_ceil(self.region_ends).clamp(1, MOST_REGIONS)
     }
 
     /// The label with which a piece begins, if it has one.
-    pub fn first_label(self, piece: &Piece) -> Option<u64> {
-        let spacing = self.region_ends.div_ceil(LABELS_PER_REGION);
+    pub fn first_label(self, piece: &Piece, depth: Depth) -> Option<u64> {
+        let spacing = self.region_ends.max(depth.ends / MOST_REGIONS).div_ceil(LABELS_PER_REGION);
         Some(piece.ends.start.div_ceil(spacing)).filter(|label| label * spacing < piece.ends.end)
     }
 
@@ -94,7 +96,7 @@ impl Sample {
 
 /// The labels that the contacts of some pieces lead to.
 #[derive(Default)]
-pub struct Votes(HashMap<(usize, u64), u32>);
+pub struct Votes(HashMap<(usize, u64), u64>);
 
 impl Votes {
     /// Counts a contact of the piece with this number.

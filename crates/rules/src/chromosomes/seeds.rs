@@ -3,7 +3,7 @@
 //! Whether a k-mer is a *seed* depends on eight bases around its middle, in a way that is the same on both strands. So two
 //! sequences that share some bases share their seeds, and 32 places are tested in a few operations on words.
 
-use std::ops::Range;
+use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::{mix, reverse_complement_word};
@@ -20,6 +20,8 @@ const RELATIVE_ONE_IN: usize = 16;
 const READ_KS: [usize; 5] = [21, 31, 43, 63, 95];
 /// A seed has at most this percentage of the length of a read.
 const SEED_PERCENT: usize = 45;
+/// A length is used if it is the best for one pair in so many.
+const USED_FOR_ONE_IN: u64 = 16;
 
 /// Which k-mers are seeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,14 +73,6 @@ impl Seeding {
         Self { k: RELATIVE_K, one_in: RELATIVE_ONE_IN }
     }
 
-    /// For a library of so many Hi-C pairs, whose shorter mates have so many bases in all. A longer seed is more often unique, but
-    /// must end before the ligation junction.
-    pub fn for_reads(pairs: u64, shorter_bases: u64) -> Self {
-        let most = (shorter_bases / pairs.max(1)) as usize * SEED_PERCENT / 100;
-        let k = READ_KS.into_iter().rfind(|&k| k <= most).unwrap_or(READ_KS[0]);
-        Self { k, one_in: if k <= 31 { 4 } else { 8 } }
-    }
-
     /// Visits the seeds in a stretch of ACGT from left to right, but for those less than `step` bases after the last.
     /// `word` gives the 32 bases from a place in the stretch on. Those beyond the stretch may be any.
     #[inline]
@@ -110,6 +104,58 @@ impl Seeding {
             }
             next = next.max(first + 32);
         }
+    }
+}
+
+/// For each length of seeds, the pairs of Hi-C that it is best for. A longer seed is more often unique, but must end before the
+/// ligation junction.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReadLengths([u64; READ_KS.len()]);
+
+/// The longest seed that suits a pair with mates of these lengths.
+fn longest_k([one, other]: [usize; 2]) -> usize {
+    one.min(other) * SEED_PERCENT / 100
+}
+
+impl ReadLengths {
+    /// Counts a pair with mates of these lengths.
+    #[inline]
+    pub fn add(&mut self, lens: [usize; 2]) {
+        self.0[READ_KS[1..].partition_point(|&k| k <= longest_k(lens))] += 1;
+    }
+
+    /// All that have been counted.
+    pub fn pairs(&self) -> u64 {
+        self.0.iter().sum()
+    }
+
+    /// Those that are used, once the pairs of all lanes have been counted.
+    pub fn seedings(&self) -> ReadSeedings {
+        let used = READ_KS.into_iter().zip(self.0).filter(|it| USED_FOR_ONE_IN * it.1 >= self.pairs().max(1));
+        ReadSeedings(used.map(|(k, _)| Seeding { k, one_in: if k <= 31 { 4 } else { 8 } }).collect())
+    }
+}
+
+impl AddAssign for ReadLengths {
+    fn add_assign(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(own, more)| *own += more);
+    }
+}
+
+/// The seedings by which the pairs of a job are placed.
+pub struct ReadSeedings(Vec<Seeding>);
+
+impl ReadSeedings {
+    /// From the shortest on.
+    pub fn all(&self) -> &[Seeding] {
+        &self.0
+    }
+
+    /// The longest that suits a pair with mates of these lengths, or else the shortest if both can have such a seed.
+    #[inline]
+    pub fn of_pair(&self, lens: [usize; 2]) -> Option<Seeding> {
+        let suited = self.0.iter().rfind(|it| it.k <= longest_k(lens));
+        suited.or(self.0.first()).copied().filter(|it| it.k <= lens[0].min(lens[1]))
     }
 }
 

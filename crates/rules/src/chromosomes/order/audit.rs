@@ -86,7 +86,7 @@ impl Audit {
 
 impl Layout<'_> {
     pub(super) fn audit(&mut self, window: Window) {
-        let (decay, least_len, mut audited) = (&self.decay(), (window.width / 2).max(1), Vec::<(u32, u32)>::new());
+        let (decay, least_len, mut audited) = (&self.decay(), (window.width / 2).max(1), Vec::<(u32, u64)>::new());
         let goes_on = self.setting.goes_on;
         for round in (0..MOST_AUDITS).take_while(|_| goes_on()) {
             let draft = self.draft();
@@ -103,7 +103,7 @@ impl Layout<'_> {
                 // A join is remembered by a part, and the place in it that lies at the join.
                 audited.extend(cut.map(|rank| {
                     let part = parts[rank].number;
-                    (part, self.spots[part as usize].origin.abs_diff(starts[rank]) as u32)
+                    (part, self.spots[part as usize].origin.abs_diff(starts[rank]))
                 }));
                 let (one, other) = parts.split_at(cut.unwrap_or(0));
                 runs.extend([one.to_vec(), other.to_vec()]);

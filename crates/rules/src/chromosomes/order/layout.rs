@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use thresh_dna::{narrow, narrow_to_bits};
+
 use super::{Seat, Setting};
 use crate::chromosomes::Contact;
 use crate::chromosomes::decay::{BIT, Decay, Distances, Window};
@@ -24,12 +26,40 @@ pub(super) fn reverse(run: &mut [Oriented]) {
     run.iter_mut().for_each(|it| it.is_reversed ^= true);
 }
 
+/// The bits of a place in a part, and those of the number of a part.
+const PLACE_BITS: u32 = 36;
+const PART_BITS: u32 = 96 - 2 * PLACE_BITS;
+
 /// A contact as one of its two parts sees it. Places count from the start of each part.
 #[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
 pub(super) struct Link {
-    pub here: u32,
-    pub other: u32,
-    pub there: u32,
+    /// The other part, the place there, and the highest bits of the place here.
+    far: u64,
+    here: u32,
+}
+
+impl Link {
+    pub fn new(here: u64, other: usize, there: u64) -> Self {
+        let [here, there] = [here, there].map(|it| narrow_to_bits(it, PLACE_BITS));
+        let far = narrow_to_bits(other, PART_BITS) << PLACE_BITS | there;
+        Self { far: far << (PLACE_BITS - 32) | here >> 32, here: here as u32 }
+    }
+
+    #[inline]
+    pub fn here(self) -> u64 {
+        (self.far << 32 | u64::from(self.here)) % (1 << PLACE_BITS)
+    }
+
+    #[inline]
+    pub fn other(self) -> usize {
+        (self.far >> (64 - PART_BITS)) as usize
+    }
+
+    #[inline]
+    pub fn there(self) -> u64 {
+        self.far << PART_BITS >> (64 - PLACE_BITS)
+    }
 }
 
 /// Where a part lies at present.
@@ -45,8 +75,8 @@ pub(super) struct Spot {
 
 impl Spot {
     #[inline]
-    pub fn at(&self, within: u32) -> i64 {
-        self.origin + self.sign * i64::from(within)
+    pub fn at(&self, within: u64) -> i64 {
+        self.origin + self.sign * within as i64
     }
 }
 
@@ -82,22 +112,23 @@ impl<'a> Layout<'a> {
         let mut first_links = vec![0; parts.len() + 1];
         for end in contacts.as_flattened_mut() {
             let part = parts.partition_point(|part| part.end <= *end);
-            *end = (part as u64) << 32 | (*end - parts[part].start);
+            *end = narrow_to_bits(part, PART_BITS) << PLACE_BITS | narrow_to_bits(*end - parts[part].start, PLACE_BITS);
             first_links[part] += 1;
         }
         (1..=parts.len()).for_each(|part| first_links[part] += first_links[part - 1]);
         // All that is computed from the links of a part is a sum of integers, so their order is free.
         let mut links = vec![Link::default(); 2 * contacts.len()];
         for [here, there] in contacts.into_iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
-            let first = &mut first_links[(here >> 32) as usize];
-            *first -= 1;
-            links[*first] = Link { here: here as u32, other: (there >> 32) as u32, there: there as u32 };
+            let [(own, here), (other, there)] =
+                [here, there].map(|it| ((it >> PLACE_BITS) as usize, it % (1 << PLACE_BITS)));
+            first_links[own] -= 1;
+            links[first_links[own]] = Link::new(here, other, there);
         }
         let lens = parts.iter().map(|part| (part.end - part.start) as i64).collect();
         let (scaffolds, spots) = (Vec::new(), vec![Spot::default(); parts.len()]);
         let mut layout =
             Self { setting, lens, links, first_links, scaffolds, spots, divisions: 0, longest_movable: i64::MAX };
-        layout.settle((0..parts.len() as u32).map(|number| vec![Oriented { number, is_reversed: false }]));
+        layout.settle((0..narrow(parts.len())).map(|number| vec![Oriented { number, is_reversed: false }]));
         layout
     }
 
@@ -122,8 +153,8 @@ impl<'a> Layout<'a> {
     pub fn contacts_of(&self, part: Oriented) -> impl Iterator<Item = (i64, &Spot, i64)> {
         let own = self.spots[part.number as usize];
         self.links_of(part).iter().map(move |link| {
-            let other = &self.spots[link.other as usize];
-            (own.at(link.here), other, other.at(link.there))
+            let other = &self.spots[link.other()];
+            (own.at(link.here()), other, other.at(link.there()))
         })
     }
 
@@ -137,9 +168,9 @@ impl<'a> Layout<'a> {
     pub fn far_ends(&self, number: usize, places: Range<i64>, spots: &[Spot]) -> impl Iterator<Item = (usize, i64)> {
         let parts = self.parts_within(number, &places).iter();
         let links = parts.flat_map(|&part| self.links_of(part).iter().map(move |link| (part.number as usize, link)));
-        links.filter(move |(part, link)| places.contains(&self.spots[*part].at(link.here))).map(|(_, link)| {
-            let other = spots[link.other as usize];
-            (other.scaffold as usize, other.at(link.there))
+        links.filter(move |(part, link)| places.contains(&self.spots[*part].at(link.here()))).map(|(_, link)| {
+            let other = spots[link.other()];
+            (other.scaffold as usize, other.at(link.there()))
         })
     }
 

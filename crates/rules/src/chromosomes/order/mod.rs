@@ -235,3 +235,39 @@ struct Way {
     pub score: f64,
     pub ends: [End; 2],
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_of_more_ends_than_32_bits_hold_are_put_in_order() {
+        const PART: u64 = 3 << 31;
+        let (mut rng, mut inner, mut contacts) = (fastrand::Rng::with_seed(1), Distances::default(), Vec::new());
+        // The first part is the last of the chromosome, and is reversed.
+        let position = |place: u64| if place < 2 * PART { place + PART } else { 3 * PART - 1 - place };
+        let (depth, drawn) = (Depth { bases: 3 * PART, ends: 3 * PART }, 100_000);
+        for _ in 0..drawn {
+            let (place, distance) = (rng.u64(..3 * PART), (1e6 * (PART as f64 / 1e6).powf(rng.f64())) as u64);
+            if place / PART == (place + distance) / PART {
+                inner.add_contact(distance);
+            } else if place + distance < 3 * PART {
+                contacts.push([place, place + distance].map(position));
+            }
+        }
+        // Each contact that was drawn stands for so many.
+        let mut inner = (1..depth.ends / 2 / drawn).fold(inner.clone(), |all, _| all.merge(inner.clone()));
+        (0..3).for_each(|_| inner.add_sequence(PART));
+        let setting = Setting {
+            depth,
+            inner: &inner,
+            sampled: 2.0 * drawn as f64 / depth.ends as f64,
+            is_rough: false,
+            goes_on: &|| true,
+        };
+        let seats = order(&[0, 1, 2].map(|it| it * PART..(it + 1) * PART), contacts, setting);
+        let found = Vec::from_iter(seats.iter().map(|it| (it.scaffold, it.offset / PART, it.is_reversed)));
+        let expected = [[(0, 2, true), (0, 0, false), (0, 1, false)], [(0, 0, false), (0, 2, true), (0, 1, true)]];
+        assert!(expected.iter().any(|it| found == it), "{found:?}");
+    }
+}

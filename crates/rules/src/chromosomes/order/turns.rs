@@ -31,8 +31,8 @@ impl Row {
         let of_block = |block: &Oriented| -> i64 {
             let own = self.spots[block.number as usize];
             let of_link = |link: &Link| {
-                let other = &self.spots[link.other as usize];
-                self.window.gain((own.at(link.here) - other.at(link.there)).abs()) << (1 - other.rank)
+                let other = &self.spots[link.other()];
+                self.window.gain((own.at(link.here()) - other.at(link.there())).abs()) << (1 - other.rank)
             };
             self.links[block.number as usize].iter().map(of_link).sum()
         };
@@ -114,8 +114,7 @@ impl Layout<'_> {
                 let other = block_of[spot.rank as usize];
                 let may_meet = own.abs_diff(other) <= LONGEST_RUN + 1 || (here - there).abs() < window.width;
                 if own != other && may_meet && depth(own, here) + depth(other, there) < window.width {
-                    let (here, there) = ((here - starts[own]) as u32, (there - starts[other]) as u32);
-                    links[own].push(Link { here, other: other as u32, there });
+                    links[own].push(Link::new(here.abs_diff(starts[own]), other, there.abs_diff(starts[other])));
                 }
             }
         }
