@@ -3,6 +3,7 @@
 import errno
 import functools
 import os
+import re
 import subprocess
 
 from program import THRESH
@@ -21,7 +22,10 @@ def is_url(file: str) -> bool:
 
 def may_hold_secret(file: str) -> bool:
     """Snakemake's logs and the records of a run would repeat it."""
-    return is_url(file) and not file.startswith(S3) and ("?" in file or "@" in file.split("/")[2])
+    scheme, _, rest = file.partition("://")
+    if scheme.endswith("s3"):
+        return bool(re.search(r"^[^/]*[:@]|\?.*=", rest))
+    return bool(re.search(r"^[^/]*@|^[^/]*:.*@.*/|\?|://", rest))
 
 
 def status(file: str) -> os.stat_result:

@@ -87,9 +87,13 @@ impl Task {
         self.fasta().map_or(&[], |spec| &spec.assemblies)
     }
 
-    /// The assemblies that it evaluates, if any.
+    /// The assemblies that it evaluates or orders, if any. Unlike a relative, they say which sample it is about.
     pub fn evaluated(&self) -> &[PathBuf] {
-        if let Self::Evaluate(spec) = self { &spec.assemblies } else { &[] }
+        match self {
+            Self::Evaluate(spec) => &spec.assemblies,
+            Self::Scaffold(spec) => &spec.genomes.assemblies[..1],
+            _ => &[],
+        }
     }
 
     /// Its large results. The first of them appears last, unless they are left in parts.

@@ -61,7 +61,7 @@ pub use lists::ListFile;
 pub use lock::{Access, Lock};
 pub use mount::Mount;
 pub use name::unique_number;
-pub use privacy::Audience;
+pub use privacy::{Audience, heed_mode};
 pub use private::DRAFT_PREFIX;
 pub use receipt::{Entry, anybodys_request, is_as_written};
 pub use secret::{create_secret, read_secret};

@@ -88,6 +88,14 @@ pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
     Some((document.crc32, document.parts.iter().filter(|part| part.bytes > 0).map(find).collect()))
 }
 
+/// The files on this host that a path stands for: itself, and if it names a result in parts, their manifest and every copy.
+pub fn files_of(path: &Path) -> Vec<PathBuf> {
+    let document = if path.exists() { None } else { document_of(path).ok().flatten() };
+    let copies = document.iter().flat_map(|it| &it.parts).flat_map(|it| &it.copies).map(|it| it.file.as_str());
+    let beside = copies.chain(document.as_ref().map(|_| MANIFEST)).map(|name| path.with_file_name(name));
+    [path.to_owned()].into_iter().chain(beside.filter(|it| it.exists())).collect()
+}
+
 /// Says whether this folder has a sound copy of each part of a result, but for those that another host must have supplied when it was `read`.
 pub fn are_sound(whole: &Path, read: SystemTime) -> io::Result<bool> {
     for part in document_of(whole)?.iter().flat_map(|it| &it.parts) {

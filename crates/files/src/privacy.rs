@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
-use crate::results::{ALTERNATES, CONTIGS, GRAPH, KMER_RECORDS, MATRIX, RECEIPT, SCAFFOLDS};
+use crate::results::RECEIPT;
 use crate::rights::{Right, group_has, is_unmapped_user, open_name};
 use crate::status::{Inode, OTHERS_WRITE, READABLE, ROOT, inode_of, read_proc};
 
@@ -68,23 +68,33 @@ impl Audience {
     /// Lets no others read the results, because of this input.
     pub(crate) fn impose(self, input: &Metadata, path: &Path) {
         if self < Self::All && input.is_file() {
-            INPUTS.lock().insert(inode_of(input), (self, path.to_owned()));
+            let (mut all, own) = (INPUTS.lock(), (self, path.to_owned()));
+            let known = all.entry(inode_of(input)).or_insert_with(|| own.clone());
+            *known = own.min(known.clone());
         }
     }
 }
 
-/// Who may see what is made of a file, if that is an earlier result which was closed. That shows in a mode that the umask does not explain.
-pub(crate) fn audience_of_result(found: &Metadata, path: &Path) -> Option<Audience> {
+/// Who may see what is made of a file, if its mode is more closed than the umask explains.
+fn audience_by_mode(found: &Metadata) -> Option<Audience> {
     static USUAL_MODE: LazyLock<u32> = LazyLock::new(|| {
         let status = read_proc("self/status").unwrap_or_default();
         let umask = status.lines().find_map(|line| u32::from_str_radix(line.strip_prefix("Umask:")?.trim(), 8).ok());
         READABLE & !umask.unwrap_or(0)
     });
-    let (name, admitted) = (path.file_name()?.to_str()?, Audience::with(Right::Read, found));
-    let is_closed = [CONTIGS, ALTERNATES, SCAFFOLDS, GRAPH, KMER_RECORDS, MATRIX].contains(&name)
-        && found.uid() == geteuid().as_raw()
-        && *USUAL_MODE & !(admitted as u32) != 0;
-    (is_closed && path.with_file_name(RECEIPT).exists()).then_some(admitted)
+    Some(Audience::with(Right::Read, found)).filter(|&admitted| *USUAL_MODE & !(admitted as u32) != 0)
+}
+
+/// The same for a file that lies beside a receipt. Whatever its name, it may be an earlier result, a part of one or a compressed copy.
+pub(crate) fn audience_of_result(found: &Metadata, path: &Path) -> Option<Audience> {
+    audience_by_mode(found).filter(|_| !path.ends_with(RECEIPT) && path.with_file_name(RECEIPT).exists())
+}
+
+/// Makes the results as closed as this file, wherever it lies. It is an assembly or a table, and so may be a result that was moved.
+pub fn heed_mode(path: &Path) {
+    if let Ok(found) = path.metadata() {
+        audience_by_mode(&found).inspect(|audience| audience.impose(&found, path));
+    }
 }
 
 /// Takes that back for a file that only names the inputs.
@@ -131,11 +141,10 @@ pub(crate) fn mode_of_results() -> u32 {
 pub(crate) fn explain(out: &Path) {
     let audience = Audience::of_results();
     if audience < Audience::All {
-        let input = narrowest().filter(|it| it.0 == audience).map_or("the name of an input".into(), |it| it.1);
+        let input = narrowest().filter(|it| it.0 == audience).map_or("an input".into(), |it| it.1);
         let readers = if audience == Audience::User { "you" } else { "you and their group" };
         tracing::info!(
-            "only {readers} can read the results, since another user may have chosen what {} leads to, and cannot read \
-             that; to share them, run `chmod a+r {}/*.*`",
+            "only {readers} can read the results, since other users cannot read {}; to share them, run `chmod a+r {}/*.*`",
             input.display(),
             out.display()
         );

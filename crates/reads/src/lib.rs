@@ -97,7 +97,7 @@ pub use lane::{
 };
 pub use limits::{limit_reading, limit_windows_of_pipes, set_scratch};
 pub use mates::FileStart;
-pub use object::{Object, Sighting, look_at, open_from_start};
+pub use object::{Object, Sighting, look_at, open_from_start, take_unreadable_for_gone};
 pub use open_inputs::OpenInputs;
 pub use parse::Reading;
 pub use quality::{LEAST_QUALITY, low_quality_tail};

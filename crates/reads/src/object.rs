@@ -3,11 +3,12 @@
 //! All that reads such an input goes through here, so nothing else knows where it lies.
 
 use std::borrow::Borrow;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,13 +27,35 @@ pub struct Sighting {
     pub device_and_inode: (u64, u64),
 }
 
+/// See [`take_unreadable_for_gone`].
+static IS_UNREADABLE_GONE: AtomicBool = AtomicBool::new(false);
+
+/// Makes [`look_at`] say that an input is not found if it is closed to this user, or its server does not answer.
+pub fn take_unreadable_for_gone() {
+    IS_UNREADABLE_GONE.store(true, Relaxed);
+}
+
 /// Fails at once for a file that is [known to hang](crate::set_hung).
+///
+/// An object that its server refuses is not found. A private store refuses one that is deleted, and an expired link may be the last.
 pub fn look_at(path: &Path) -> io::Result<Sighting> {
+    let is_unreadable_gone = IS_UNREADABLE_GONE.load(Relaxed);
+    let gone = |error: io::Error| io::Error::new(ErrorKind::NotFound, error.to_string());
+    let is_closed = |error: &io::Error| error.kind() == ErrorKind::PermissionDenied;
     if let Some(name) = url_in(path)? {
-        return url::stamp_of(name)
-            .map(|_| Sighting { is_object: true, device_and_inode: (0, xxh3_64(name.as_bytes())) });
+        return match url::stamp_of(name) {
+            Ok(_) => Ok(Sighting { is_object: true, device_and_inode: (0, xxh3_64(name.as_bytes())) }),
+            Err(error) => Err(if is_unreadable_gone || is_closed(&error) { gone(error) } else { error }),
+        };
     }
-    metadata_of(path).map(|it| Sighting { is_object: it.is_file(), device_and_inode: (it.dev(), it.ino()) })
+    let found = metadata_of(path);
+    if is_unreadable_gone
+        && found.as_ref().map_or_else(is_closed, Metadata::is_file)
+        && let Some(error) = thresh_files::open_to_read(path).err().filter(is_closed)
+    {
+        return Err(gone(error));
+    }
+    found.map(|it| Sighting { is_object: it.is_file(), device_and_inode: (it.dev(), it.ino()) })
 }
 
 impl Stamp {

@@ -199,7 +199,9 @@ fn parse(args: Vec<OsString>) -> Cli {
     let matches = ignoring_empty_variables(Cli::command()).try_get_matches_from(&args);
     matches.and_then(|matches| cli_of(&matches)).unwrap_or_else(|error| {
         let cause = std::error::Error::source(&error).map(|it| it.to_string().into());
-        if !error.use_stderr() || !args.iter().chain(&cause).any(|it| it.to_string_lossy().contains(char::is_control)) {
+        let is_safe_message = thresh_reads::url::redacted(&error.to_string()) == error.to_string();
+        let is_safe = |word: &OsString| log::without_controls(&word.to_string_lossy()) == word.to_string_lossy();
+        if !error.use_stderr() || args.iter().chain(&cause).all(is_safe) && is_safe_message {
             error.exit();
         }
         // The parser's own line ends cannot be told from those of a name.
@@ -235,7 +237,10 @@ fn ignoring_empty_variables(command: clap::Command) -> clap::Command {
 pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     machine::spare_addresses();
     thresh_cluster::declare_version(thresh_version::VERSION);
-    let cli = parse(without_secrets(&Vec::from_iter(args)));
+    let given = Vec::from_iter(args);
+    let args = without_secrets(&given);
+    process::title::replace(&given, &args);
+    let cli = parse(args);
     log::start(cli.log);
     exit::on_any_panic();
     let result = run(cli.command, cli.log, hook);
@@ -266,9 +271,7 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         Command::Sheet { sheet } => commands::workflow::print_sheet(&sheet),
         Command::Dump(args) => commands::dump::run(&args),
         Command::LaunchedNode(args) => launch::local::run_child(&args, hook),
-        Command::Check(args) => {
-            output::check_result(&args.into_job().inspect(|job| job.assembly.use_cram_reference())?)
-        }
+        Command::Check(args) => output::check_result(&args.into_job().inspect(inputs::prepare)?),
         Command::Plan(args) => plan::run(&args),
         Command::Example(args) => example::run(&args),
         Command::Reference(args) => commands::reference::run(&args),

@@ -62,7 +62,8 @@ pub(super) fn protect_inputs(
     // The node that has named a source may be away.
     let of_any_node = sources.iter().filter(|it| it.facts().is_some_and(|it| replaced.contains(&it.stamp)));
     let of_this_node = config.inputs.iter().flat_map(|it| it.paths().into_files()).map(Path::new);
-    let of_this_node = of_this_node.chain(config.cram_reference.as_deref());
+    let genomes = Vec::from_iter(config.spec.task.genomes().iter().flat_map(|it| thresh_files::parts::files_of(it)));
+    let of_this_node = of_this_node.chain(config.cram_reference.as_deref()).chain(genomes.iter().map(Path::new));
     let is_replaced = |path: &&Path| !replaced.is_empty() && stamper(path).is_ok_and(|it| replaced.contains(&it));
     match of_any_node.map(|it| Path::new(&it.declared.name)).chain(of_this_node.filter(is_replaced)).next() {
         Some(input) => Err(reporter.fail(Outcome::Refused(thresh_files::out::would_replace(input)))),

@@ -18,7 +18,8 @@ mod s3;
 mod versions;
 
 pub use self::names::{
-    adopt_secrets, is_url, name_of_line, name_of_url, needs_own_credentials, secrets, without_secrets,
+    adopt_secrets, is_url, name_of_line, name_of_url, needs_own_credentials, query_of, redacted, secrets,
+    without_secrets,
 };
 pub(crate) use self::remote::AtUrl;
 pub(crate) use self::versions::stamp_of;

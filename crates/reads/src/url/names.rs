@@ -24,19 +24,63 @@ pub fn needs_own_credentials(path: &Path) -> bool {
 
 /// Gives the name of a URL, and any other text as it is. URLs that differ only in their secrets are numbered in place of the user.
 pub fn name_of_url(given: &str) -> String {
-    let Some((scheme, rest)) = given.split_once("://").filter(|_| is_url(given) && !given.starts_with(S3)) else {
-        return given.to_owned();
-    };
-    let rest = &rest[..rest.find(['?', '#']).unwrap_or(rest.len())];
-    let place = &rest[rest[..rest.find('/').unwrap_or(rest.len())].rfind('@').map_or(0, |at| at + 1)..];
-    // What is no port may be a password with `/`, `?` or `#` in it.
-    let port = place.split('/').next().and_then(|it| it.rsplit(']').next()?.split_once(':')).map_or("", |it| it.1);
-    let place = if port.bytes().all(|it| it.is_ascii_digit()) { place } else { "[invalid]" };
+    let Some((scheme, rest)) = given.split_once("://").filter(|_| is_url(given)) else { return given.to_owned() };
+    let place = public_part(scheme, rest);
     let numbered = (2..).map(|number| format!("{scheme}://{number}@{place}"));
     let (mut names, mut urls) = ([format!("{scheme}://{place}")].into_iter().chain(numbered), URLS.lock());
     names
         .find(|name| urls.entry(name.clone()).or_insert_with(|| given.to_owned()) == given)
         .expect("numbers do not end")
+}
+
+/// What may be shown of the `rest` that follows `://`. That is its server and its path, as far as no reading makes a secret of them.
+fn public_part<'a>(scheme: &str, rest: &'a str) -> &'a str {
+    // The key of an object in a bucket may have these marks.
+    let is_query = |&at: &usize| !scheme.ends_with("s3") || rest[at..].contains('=');
+    let (path, query) = rest.split_at(rest.find(['?', '#']).filter(is_query).unwrap_or(rest.len()));
+    let (authority, _) = path.split_once('/').unwrap_or((path, ""));
+    let place = &path[authority.rfind('@').map_or(0, |at| at + 1)..];
+    // A password may have `/`, `?` or `#` in it. It then looks like a port, and the true server follows a later `@`.
+    let may_have_password = authority.rsplit(']').next().is_some_and(|it| it.contains(':')) || place != path;
+    let server_in = |text: &'a str| Some(text.rsplit_once('/')?.0.rfind('@')? + 1).filter(|_| may_have_password);
+    let port = place.split('/').next().and_then(|it| it.rsplit(']').next()?.split_once(':')).map_or("", |it| it.1);
+    if !port.bytes().all(|it| it.is_ascii_digit()) {
+        "[invalid]"
+    } else if !place.contains('/') && server_in(query).is_some() {
+        "[hidden]"
+    } else {
+        &place[server_in(place).unwrap_or(0)..]
+    }
+}
+
+/// Cuts what may be a secret off every URL in a message, which may quote a file that was given by mistake. Names stay as they are.
+pub fn redacted(message: &str) -> String {
+    let of_word = |word: &str| {
+        let mut pieces = word.trim_end().split("://");
+        let mut shown = pieces.next().unwrap_or_default().to_owned();
+        for piece in pieces {
+            // A sentence may go on with a mark.
+            let url = piece.trim_end_matches([',', ';', ':', '.', ')', '`', '"', '\'']);
+            let public = public_part(&shown, url);
+            let is_numbered = url.strip_suffix(public).and_then(|it| it.strip_suffix('@')?.parse::<u16>().ok());
+            let may_have_secret = url.contains(['@', '?', '#']) && is_numbered.is_none();
+            shown.extend(["://", if may_have_secret { public } else { url }, &piece[url.len()..]]);
+            if may_have_secret && !url.ends_with(public) {
+                break;
+            }
+        }
+        shown + &word[word.trim_end().len()..]
+    };
+    message.split_inclusive(char::is_whitespace).map(of_word).collect()
+}
+
+/// Whether a second URL follows the first, as in a quoted `"$READS"`.
+fn has_url_after(gaps: &[char], text: &str) -> bool {
+    let follows_a_gap = |(at, _): (usize, &str)| {
+        let before = text[..at].trim_end_matches(|it: char| it.is_ascii_alphanumeric());
+        before.ends_with(|it: char| it.is_whitespace() || gaps.contains(&it))
+    };
+    text.match_indices("://").skip(1).any(follows_a_gap)
 }
 
 /// Puts names in place of the URLs in an argument, which may begin with an option. A URL ends only at a comma that another URL follows.
@@ -52,6 +96,9 @@ pub fn without_secrets(argument: &str, is_list: bool) -> Result<String, &'static
         };
     };
     let (before, rest) = argument.split_at(start);
+    if has_url_after(&[';', '"', '\''], rest) || before.contains("://") {
+        return Err("an argument has several URLs; give each as an argument of its own, or in --list");
+    }
     let mut urls: Vec<String> = Vec::new();
     for piece in rest.split(',') {
         match urls.last_mut().filter(|_| !is_url(piece)) {
@@ -83,16 +130,17 @@ pub fn adopt_secrets(secrets: Vec<(String, String)>) {
 
 /// Gives the name for a line of a list. One that has a URL and anything else is refused, since it would show the secrets or lose a file.
 pub fn name_of_line(line: &str) -> Result<String, &'static str> {
-    let follows_a_gap = |(at, _): (usize, &str)| {
-        let before = line[..at].trim_end_matches(|it: char| it.is_ascii_alphanumeric());
-        before.ends_with([',', ';', ' ', '\t', '"', '\''])
-    };
-    match line.contains("://") && (!is_url(line) || line.match_indices("://").any(follows_a_gap)) {
+    match line.contains("://") && (!is_url(line) || has_url_after(&[',', ';', '"', '\''], line)) {
         true => {
             Err("a line with a URL must have only that one, without quotes, and begin with http://, https:// or s3://")
         }
         false => Ok(name_of_url(line)),
     }
+}
+
+/// The query of the URL with this name. It may be a signature, but may also choose the object.
+pub fn query_of(name: &Path) -> Option<String> {
+    Some(URLS.lock().get(name.to_str()?)?.split_once('?')?.1.to_owned())
 }
 
 pub(super) fn url_of(name: &str) -> String {
@@ -121,9 +169,21 @@ mod tests {
             ("http://me:pa,ss@[::1]:80/a@b?x=1,2&sig=3", "http://[::1]:80/a@b"),
             ("http://me:pa/ss@n6/a.fq", "http://[invalid]"),
             ("https://me:pa?ss@n6/a.fq", "https://[invalid]"),
+            ("s3://id:key@bucket/c.fq", "s3://bucket/c.fq"),
+            ("s3://id:k/ey@bucket/c.fq", "s3://[invalid]"),
+            ("s3://id:12/key@bucket/d.fq", "s3://bucket/d.fq"),
+            ("s3://bucket/e.fq?X-Amz-Signature=1", "s3://bucket/e.fq"),
+            ("http://me:12/ss@n6/b.fq", "http://n6/b.fq"),
+            ("http://me:/ss@n6/c.fq", "http://n6/c.fq"),
+            ("http://me:p@s/s@n6/d.fq", "http://n6/d.fq"),
+            ("http://me:12?ss@n6/e.fq", "http://[hidden]"),
+            ("http://n6/run@2/f.fq", "http://n6/run@2/f.fq"),
+            ("http://n6:80/g.fq?account=me@site/1&sig=9", "http://n6:80/g.fq"),
         ] {
             assert_eq!(without_secrets(given, false).as_deref(), Ok(name));
             assert_eq!(url_of(name), given);
+            assert_eq!(redacted(&format!("cannot read `{given}`: no")), format!("cannot read `{name}`: no"));
+            assert_eq!(redacted(name), name);
         }
         assert_eq!(["http://2@n3:80/get", "s3://bucket/a"].map(server_of), ["n3:80", "bucket"]);
     }
@@ -140,6 +200,13 @@ mod tests {
             assert_eq!(without_secrets(given, true).as_deref(), Ok(named));
         }
         assert_eq!(["http://n2/c", "http://2@n3/get"].map(url_of), ["http://n2/c?sig=4", "http://n3/get?id=2"]);
+    }
+
+    #[test]
+    fn a_message_keeps_its_names_and_loses_its_secrets() {
+        let names = "files http://n:80/a,http://2@n:80/a and (s3://b/c), at https://n:80: none";
+        assert_eq!(redacted(names), names);
+        assert_eq!(redacted("`ftp://me:pass@n/a?to=http://m&sig=1`\tx"), "`ftp://n/a\tx");
     }
 
     #[test]
@@ -168,6 +235,9 @@ mod tests {
             ("http://n7/a?sig=1,b.fq", true),
             ("ftp://me:pass@n7/a", false),
             ("HTTP://n7/a?sig=1", false),
+            ("http://n7/a http://me:pass@n7/b", false),
+            ("http://n7/a\nhttp://me:pass@n7/b", true),
+            ("ftp://me:pass@n7/a,http://n7/b", true),
             ("http://me:pa,ss@n7/a", true),
             ("http://n7/a,b,c/d?sig=1", true),
             ("http://n7/a?from=n8,http://n9&sig=1", true),

@@ -89,7 +89,7 @@ pub(super) fn get(name: &str, range: Range<u64>) -> io::Result<Reply> {
         _ if header("x-amz-bucket-region").is_some_and(|region| s3::note_region(name, region)) => {
             return Err(may_pass("its bucket is in another region"));
         }
-        status => return Err(refusal(status, url.contains('?'))),
+        status => return Err(refusal(status)),
     };
     let remedy = "download it, or pipe it in through `curl -f`";
     let size = size.ok_or_else(|| {
@@ -112,12 +112,11 @@ fn size_in(range: &str, start: u64) -> Option<u64> {
     rest.split_once('/').filter(|_| first.parse() == Ok(start))?.1.parse().ok()
 }
 
-/// A job goes on with the saved reads of a file that is gone. But a name does not show a query, which may have been another's then.
-fn refusal(status: StatusCode, has_query: bool) -> io::Error {
+fn refusal(status: StatusCode) -> io::Error {
     let answer = format!("its server answers {status}");
     match status.as_u16() {
-        404 | 410 if !has_query => io::Error::new(ErrorKind::NotFound, answer),
-        401 | 403 => io::Error::new(
+        404 | 410 => io::Error::new(ErrorKind::NotFound, answer),
+        400 | 401 | 403 => io::Error::new(
             ErrorKind::PermissionDenied,
             format!("{answer}, so its credentials or its signature may be missing or have expired"),
         ),

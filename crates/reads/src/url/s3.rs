@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use ring::{digest, hmac};
 
-use super::names::{S3, server_of};
+use super::names::{S3, server_of, url_of};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 /// The files are read again after this long, since a program may renew the keys in them.
@@ -111,7 +111,11 @@ pub(super) fn note_region(name: &str, region: &str) -> bool {
 pub(super) fn sign(name: &str) -> io::Result<(String, Headers)> {
     let invalid = |words| io::Error::new(ErrorKind::InvalidInput, words);
     let is_bucket = |it: &str| it.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it));
-    let parts = name[S3.len()..].split_once('/').filter(|(bucket, key)| is_bucket(bucket) && !key.is_empty());
+    let given = url_of(name);
+    if given[S3.len()..].split('/').next().is_some_and(|it| it.contains([':', '@'])) {
+        return Err(invalid("it holds a key; put that into AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY instead"));
+    }
+    let parts = given[S3.len()..].split_once('/').filter(|(bucket, key)| is_bucket(bucket) && !key.is_empty());
     let (bucket, key) = parts.ok_or_else(|| invalid("it names no object; write it as s3://BUCKET/KEY"))?;
     let (profile, key) = (Profile::current()?, utf8_percent_encode(key, ESCAPED));
     let region = profile.region_of(bucket);

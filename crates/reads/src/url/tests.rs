@@ -105,10 +105,10 @@ fn an_object_that_changes_gives_no_byte_of_its_new_version_and_never_gets_its_ol
 }
 
 #[test]
-fn only_the_server_sees_a_query_and_only_an_object_without_one_can_be_gone() {
+fn only_the_server_sees_a_query_and_an_object_that_it_refuses_is_gone() {
     for (tail, status, kind) in [
         ("a", 404, ErrorKind::NotFound),
-        ("a?secret", 404, ErrorKind::Other),
+        ("a?secret", 404, ErrorKind::NotFound),
         ("a?secret", 403, ErrorKind::PermissionDenied),
     ] {
         let (url, served) = serve(fasta(5, 10), tail);
@@ -116,6 +116,8 @@ fn only_the_server_sees_a_query_and_only_an_object_without_one_can_be_gone() {
         let error = Stamp::of(name_of_url(&url).as_ref()).unwrap_err();
         assert!(error.kind() == kind && !error.to_string().contains("secret"), "{error}");
         assert_eq!(served.lock().requests, [format!("GET /{tail} HTTP/1.1")]);
+        served.lock().faults.push(Some(Fault::Status(status)));
+        assert_eq!(crate::look_at(name_of_url(&url).as_ref()).unwrap_err().kind(), ErrorKind::NotFound);
     }
     let error =
         Lane::Single(name_of_url("http://127.0.0.1:1/a b?secret")).open(1, std::time::Duration::ZERO).err().unwrap();

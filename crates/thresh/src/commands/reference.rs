@@ -26,6 +26,7 @@ pub fn run(args: &args::Reference) -> Result<()> {
             .checked(&options)?;
     let args::Evidence { hic, relative, contacts } = &args.assembly.evidence;
     reads.evidence.writes_contacts = *contacts;
+    relative.iter().for_each(|path| thresh_files::heed_mode(path));
     reads.evidence.relative = relative.as_deref().map(thresh_reference::records).transpose()?;
     let assembly = thresh_reference::assemble(&reads, &options);
     let hic = Vec::from_iter(hic.iter().map(|[first, second]| format!("{},{}", first.display(), second.display())));

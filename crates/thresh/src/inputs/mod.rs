@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Likeness, Pairing, SourceKind};
+use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Likeness, Pairing, SourceKind, Task};
 
 use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
 use thresh_rules::warning::{Code, Warning};
@@ -63,7 +63,9 @@ pub fn declare(
         Ok(lanes) => lanes,
         Err(error) => return as_others(error),
     };
+    let needs_saved = || has_stream(earlier) || lanes.iter().flat_map(Lane::files).any(|path| is_gone(path));
     if let Some(begun) = as_begun(job, earlier, &lanes)
+        && needs_saved()
         && declare_as(begun.clone()).is_ok_and(|(inputs, _)| are_same(earlier, &inputs, false))
     {
         tracing::warn!("the files stay paired as when this job began, since not all of its reads can be read anew");
@@ -155,12 +157,23 @@ fn lost_pairs(lane: &ReadFiles) -> String {
     )
 }
 
-/// Gives the command's `lanes` as its job began with them, if they were others then, and a new job could not read all inputs anew.
+/// Whether a job began with the very files that a command has `declared`, and only an upgrade has made their names pair them otherwise.
+pub fn are_paired_anew(job: &Job, earlier: &[Declared], declared: &[Declared]) -> bool {
+    let is_file = |it: &Declared| matches!(it.kind, SourceKind::File(_));
+    let is_current =
+        |it: &Declared| matches!(it.kind, SourceKind::File(then) if then.are_current(&it.files(), Stamp::of));
+    let lanes = Vec::from_iter(declared.iter().map(|it| it.paths().map(PathBuf::from)));
+    let is_earlier = |lane: &ReadFiles| earlier.iter().any(|it| it.paths().map(PathBuf::from) == *lane);
+    declared.iter().all(is_file)
+        && as_begun(job, earlier, &lanes).is_some_and(|it| it.len() == earlier.len() && it.iter().all(is_earlier))
+        && earlier.iter().all(is_current)
+}
+
+/// Gives the command's `lanes` as its job began with them, if they were others then.
 ///
 /// Files are paired by their reads too, which those that are gone no longer show, and an earlier release paired some differently.
 fn as_begun(job: &Job, earlier: &[Declared], lanes: &[ReadFiles]) -> Option<Vec<ReadFiles>> {
-    let needs_saved = has_stream(earlier) || lanes.iter().flat_map(Lane::files).any(|path| is_gone(path));
-    if job.assembly.pairs_nothing() || !needs_saved {
+    if job.assembly.pairs_nothing() || earlier.is_empty() {
         return None;
     }
     let (given, by_name) = lanes.split_at(job.assembly.paths_of_pairs() - job.assembly.given_mates());
@@ -229,7 +242,12 @@ fn declare_all(
                     return Err(error).with_context(|| format!("cannot read {} ({advice})", path.display()));
                 }
                 Err(_) if kind_of(&pipe.stream) == Some(&SourceKind::Stream) => has_pipe = true,
-                Err(_) if kind_of(&name).is_some() || may_be_absent => has_absent = true,
+                Err(error) if kind_of(&name).is_some() || may_be_absent => {
+                    if error.raw_os_error().is_none() {
+                        tracing::warn!("cannot read {}: {error}", path.display());
+                    }
+                    has_absent = true
+                }
                 Err(error) => bail!("cannot read {}: {error}; check the path", path.display()),
             }
         }
@@ -277,10 +295,14 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
 /// Refuses an assembly or a relative that is plainly unusable, before any reads are read. Under `--peers` it may be on
 /// another host.
 pub fn check_assemblies(job: &Job) -> Result<()> {
+    if let Task::Matrix(panel) = &job.task {
+        look_at_each(&panel.files(), |file| thresh_files::heed_mode(file));
+    }
     let reads = if job.task.genomes().is_empty() { Vec::new() } else { job.assembly.paths()? };
     let reads = BTreeSet::from_iter(reads.iter().map(|path| identity(path)));
     for path in job.task.genomes() {
         let _look = Look::at_input(path);
+        thresh_files::parts::files_of(path).iter().for_each(|file| thresh_files::heed_mode(file));
         if is_gone(path) && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
             continue;
         }
@@ -299,7 +321,15 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
     crate::inputs::stray_assembly::ensure_none(job)
 }
 
-/// Whether there is known to be no such file. One that cannot be looked at may well be there.
+/// Makes ready for the first look at the inputs.
+pub fn prepare(job: &Job) {
+    job.assembly.use_cram_reference();
+    if job.cluster.use_saved_pipes {
+        thresh_reads::take_unreadable_for_gone();
+    }
+}
+
+/// Whether there is known to be no such file, or the user has said to do without one that cannot be read. Any other may well be there.
 pub fn is_gone(path: &Path) -> bool {
     thresh_reads::look_at(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }

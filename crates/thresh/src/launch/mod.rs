@@ -16,7 +16,7 @@ use crate::{args, inputs};
 pub fn run(job: args::Job, log: Level, hook: PlatformHook) -> Result<()> {
     // A thread that hangs may outlive this call.
     let job = &*Box::leak(Box::new(job));
-    job.assembly.use_cram_reference();
+    inputs::prepare(job);
     anyhow::ensure!(!thresh_reads::url::is_url(&job.assembly.out), "results cannot go to a URL; give -o a folder");
     unreadable::await_files(job)?;
     inputs::check_assemblies(job)?;

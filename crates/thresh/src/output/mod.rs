@@ -145,8 +145,9 @@ fn check(
     out::ensure_unfinished(folder, |id| assembly.force || may_be_own(id))?;
 
     let replaced: Vec<_> = out::replaceable(folder)?.iter().filter_map(|path| path.canonicalize().ok()).collect();
-    let reads = assembly.paths()?;
-    let inputs = reads.iter().chain(other_inputs).map(PathBuf::as_path).chain(assembly.cram_reference());
+    let (reads, others) = (assembly.paths()?, other_inputs.iter().flat_map(|it| thresh_files::parts::files_of(it)));
+    let others = if replaced.is_empty() { Vec::new() } else { others.collect() };
+    let inputs = reads.iter().chain(&others).map(PathBuf::as_path).chain(assembly.cram_reference());
     for input in inputs
         .filter(|path| !replaced.is_empty() && thresh_reads::look_at(path).is_ok())
         .filter_map(|path| path.canonicalize().ok())

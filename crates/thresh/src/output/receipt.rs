@@ -41,7 +41,7 @@ pub struct ReadFiles {
 }
 
 impl Receipt {
-    /// Those of the assemblies that a command evaluates or, if it assembles, of the one that it would replace.
+    /// Those of the assemblies that a command evaluates or orders or, if it has none, of the result that it would replace.
     pub fn named_by(job: &Job) -> Vec<Self> {
         if job.task.evaluated().is_empty() {
             return Vec::from_iter(Self::of(&job.assembly.out));

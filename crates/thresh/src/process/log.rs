@@ -86,11 +86,12 @@ fn write(message: &[u8]) {
     let _ = io::stderr().write_all(message);
 }
 
-/// Spells out the control characters of a message, so that a name in it can neither give orders to the terminal nor forge a line.
+/// Cuts the secrets off the URLs of a message, and spells out its control characters. A name in it can thus neither give orders to the
+/// terminal nor forge a line.
 pub fn without_controls(message: &str) -> String {
     let is_control = |it: char| it.is_control() || LINE_SEPARATORS.contains(&it);
     let spell = |it: char| if is_control(it) { it.escape_default().to_string() } else { it.into() };
-    message.chars().map(spell).collect()
+    thresh_reads::url::redacted(message).chars().map(spell).collect()
 }
 
 /// Writes each message with its prefix in one system call, so that the messages of different nodes do not mix.

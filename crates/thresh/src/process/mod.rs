@@ -8,3 +8,4 @@ pub mod many_files;
 pub mod memory;
 pub mod patience;
 pub mod termination;
+pub mod title;

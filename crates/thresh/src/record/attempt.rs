@@ -16,7 +16,7 @@ use thresh_files::MarkedFolder;
 
 use super::decide::{self, Command, Decision, Inputs, decide};
 use super::discard::keeping;
-use super::identity::links_to;
+use super::identity::{links_to, queries_of};
 use super::{Cleanup, Found, Identity, Launcher, Milestone, Placement, Record, Scope};
 use crate::args::Job;
 use crate::client::pipes::Pipes;
@@ -101,6 +101,7 @@ impl<'a> Survey<'a> {
             use_saved_pipes: job.cluster.use_saved_pipes,
             has_streams: !job.cluster.stream.is_empty(),
             lacks_files: !gone.is_empty(),
+            dead_queries: queries_of(gone.iter().copied()),
             dead_links: links_to(gone),
             doubts_stamps: !jobs.is_empty()
                 && look_at_each(&paths, |path| thresh_reads::Stamp::may_hide_edit(path)).contains(&true),
@@ -127,7 +128,12 @@ impl<'a> Survey<'a> {
             bail!(Refusal(reason));
         }
         let (declared, mut pipes) = self.declare(self.meant(), host)?;
+        let is_paired_anew = |it: &Found| {
+            it.sources().len() <= it.record.inputs.len()
+                && inputs::are_paired_anew(self.job, &it.record.inputs, &declared)
+        };
         let inputs = Inputs {
+            are_paired_anew: self.meant().is_some_and(is_paired_anew),
             declared: &declared,
             nodes,
             batch_size: self.job.cluster.batch_size,
@@ -138,6 +144,9 @@ impl<'a> Survey<'a> {
             Decision::Resume(found) => Ok(self.attempt_with(Some(found), nodes, declared, pipes)),
             // Only saved reads were a reason to group the files otherwise than the command does.
             Decision::Begin if self.meant().is_some() => {
+                if inputs.are_paired_anew {
+                    tracing::warn!("this version pairs the files otherwise than the job did, so it starts afresh");
+                }
                 let (own, own_pipes) = self.declare(None, host)?;
                 if !inputs.pipes_bring_reads {
                     return Ok(self.attempt_with(None, nodes, own, own_pipes));
@@ -216,7 +225,7 @@ impl<'a> Survey<'a> {
         let fresh = identity.record(last.map_or(0, |it| it + 1), Some(nodes), inputs.clone());
         let first_results = Some(Vec::from_iter(self.command.receipts.iter().map(|it| it.id)));
         let slurm_job = crate::host::allocation::variable("SLURM_JOB_ID");
-        let first_links = self.job.assembly.paths().ok().map(|paths| links_to(&paths));
+        let first_links = self.job.assembly.paths().ok().map(|paths| &links_to(&paths) | &queries_of(&paths));
         let fresh = Record { earlier_jobs: self.finished_jobs(), first_results, first_links, slurm_job, ..fresh };
         let record = match resumed.map(|it| it.record.clone()) {
             Some(record) if self.command.folder.is_some() => Record { command: fresh.command, ..record },

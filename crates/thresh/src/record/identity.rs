@@ -8,6 +8,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use thresh_cluster::Declared;
 use thresh_files::Mark;
+use thresh_reads::Stamp;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::args::Job;
@@ -23,7 +24,7 @@ pub struct Identity {
     pub names: u64,
     /// A digest of those and of its OUT.
     pub command: u64,
-    /// A digest of the paths and stamps of the assemblies that it evaluates.
+    /// A digest of the paths and stamps of the assemblies that it evaluates or orders.
     pub evaluated: u64,
     pub assembles: bool,
     /// The absolute path of its OUT.
@@ -42,6 +43,11 @@ pub(super) fn links_to<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> BTre
     let places = look_at_each(&paths, |&it| it.parent().filter(|_| !it.is_symlink()).unwrap_or(it));
     let links = BTreeSet::from_iter(places).into_iter().flat_map(thresh_files::links_on);
     links.filter(|(place, _)| is_own(place)).map(|link| digest(&link)).collect()
+}
+
+/// A digest of the query of each of these that is a URL with one.
+pub(super) fn queries_of<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> BTreeSet<u64> {
+    paths.into_iter().filter_map(|path| Some(digest(&(path, thresh_reads::url::query_of(path)?)))).collect()
 }
 
 /// A container may show every user as root.
@@ -70,7 +76,8 @@ impl Identity {
     }
 
     pub(super) fn evaluating(assemblies: &[PathBuf]) -> u64 {
-        digest(&Vec::from_iter(assemblies.iter().map(|path| (path, thresh_reads::Stamp::of(path).ok()))))
+        let of_parts = |path: &Path| thresh_files::parts::locate(path).map(|(crc32, _)| Stamp(crc32.into()));
+        digest(&Vec::from_iter(assemblies.iter().map(|path| (path, Stamp::of(path).ok().or_else(|| of_parts(path))))))
     }
 
     pub fn mark(&self) -> Mark {

@@ -28,4 +28,5 @@ mod tables;
 mod thresholds;
 mod timing;
 mod trimming;
+mod urls;
 mod usage;

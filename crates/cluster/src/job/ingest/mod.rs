@@ -32,6 +32,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_assembly::{HeadStart, TailCache};
 use thresh_exchange::{Result, Scheduler};
+use thresh_files::Audience;
 use thresh_reads::{Stamp, Stamper};
 use thresh_slices::AccessPoints;
 use tokio::sync::watch;
@@ -307,10 +308,13 @@ impl Ingest<'_> {
             replicas.extend(held);
         }
         let places = cache.read_failures.places();
-        let (all, fewest_places, places) = team.all_reduce((own, places.len(), places), |a, b| {
+        let own = (own, places.len(), places, Audience::of_results());
+        let (all, fewest_places, places, audience) = team.all_reduce(own, |a, b| {
             let all = a.0.into_iter().zip(b.0).map(|(a, b)| a.merge(b)).collect();
-            (all, a.1.min(b.1), &a.2 | &b.2)
+            (all, a.1.min(b.1), &a.2 | &b.2, a.3.min(b.3))
         })?;
+        // The manifest knows only of the inputs that the job began with, as they were then.
+        audience.adopt();
         if places.len() > fewest_places {
             cache.read_failures.extend(places);
             return Ok(None);

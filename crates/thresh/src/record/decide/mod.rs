@@ -8,6 +8,7 @@
 //! | The same inputs, or mended ones that it awaits | Resumed | Resumed, unless a local job can read its pipes anew |
 //! | No manifest, and so nothing to resume | A new job begins, unless clients may have sent it reads | A new job begins |
 //! | Other inputs, and no saved batch | A new job begins | A new job begins |
+//! | The same files, which an earlier release has paired otherwise | A new job begins | A new job begins |
 //! | Other inputs | Resumed, for the leader to say what differs | A new job begins, unless hosts share a stream |
 //! | A number of nodes that it [must keep](must_keep_size) | Refused on one machine. Elsewhere a new job begins, unless hosts share a stream | The same, but a new job begins on one machine |
 //!
@@ -34,6 +35,8 @@ pub struct Command {
     pub lacks_files: bool,
     /// The [links](super::links_to) on the paths of those.
     pub dead_links: BTreeSet<u64>,
+    /// The [queries](super::identity::queries_of) of those that are at URLs.
+    pub dead_queries: BTreeSet<u64>,
     /// Whether it names one that [may have been edited unseen](thresh_reads::Stamp::may_hide_edit). That counts as touched.
     pub doubts_stamps: bool,
     /// See [`Receipt::named_by`].
@@ -51,6 +54,8 @@ pub struct Inputs<'a> {
     pub has_pipes: bool,
     /// It is `false` unless [`Command::may_read_pipes_anew`], since finding out means waiting for the pipes.
     pub pipes_bring_reads: bool,
+    /// See [`crate::inputs::are_paired_anew`]. The job then has no other sources.
+    pub are_paired_anew: bool,
 }
 
 pub enum Decision<'a> {
@@ -149,6 +154,7 @@ fn goes_on(command: &Command, inputs: &Inputs, job: &Found) -> Result<bool, Stri
         || is_forced && !shares_stream
         || other_size.is_some() && !is_local && !(may_have_batches && job.has_stream())
         || !job.has_batches && other_size.is_none_or(|_| is_local) && !have_same_names(began_with, inputs.declared)
+        || inputs.are_paired_anew
         || inputs.pipes_bring_reads;
     if is_replaced {
         let remedy = format!("give the inputs, --nodes and --batch-size that the job in {place} began with");
@@ -231,8 +237,10 @@ fn doubt(command: &Command, inputs: &Inputs, job: &Found) -> Option<String> {
 pub fn doubt_of(command: &Command, job: &Found, name: &str) -> Option<String> {
     let (identity, record, place) = (&command.identity, &job.record, job.path.display());
     let is_relinked = record.first_links.as_ref().is_some_and(|first| !command.dead_links.is_subset(first));
-    let is_same_command =
-        (record.command, record.evaluated) == (Some(identity.command), identity.evaluated) && !is_relinked;
+    // A name does not show a query, which may have chosen another object then.
+    let has_other_query = !command.dead_queries.is_subset(record.first_links.as_ref().unwrap_or(&BTreeSet::new()));
+    let is_same_command = (record.command, record.evaluated) == (Some(identity.command), identity.evaluated)
+        && !(is_relinked || has_other_query);
     let is_later = |receipt: &Receipt| record.first_results.as_ref().is_some_and(|ids| !ids.contains(&receipt.id));
     let is_any_later = command.receipts.iter().any(is_later);
     let is_vouched_for = command.use_saved_pipes || command.folder.is_some() || identity.name.is_some();
@@ -243,9 +251,10 @@ pub fn doubt_of(command: &Command, job: &Found, name: &str) -> Option<String> {
         {
             None
         }
-        Some(true) => None,
-        None if is_vouched_for || lies_in_its_result() => None,
-        None => Some(format!(
+        Some(true) | None if is_vouched_for => None,
+        Some(true) if !has_other_query => None,
+        None if lies_in_its_result() && !has_other_query => None,
+        Some(true) | None => Some(format!(
             "cannot find {name}, and the reads that {place} has saved under that name may be another sample's; restore \
              it, or if you mean those, add --use-saved-pipes"
         )),

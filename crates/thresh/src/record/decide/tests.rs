@@ -83,6 +83,7 @@ impl Case {
             has_streams,
             lacks_files,
             dead_links: BTreeSet::new(),
+            dead_queries: BTreeSet::new(),
             doubts_stamps,
             receipts,
             receipt_of_state,
@@ -137,7 +138,14 @@ impl Case {
         let has_pipes = self.declared.iter().any(|it| it.name == "/pipe");
         decide(
             &self.command,
-            &Inputs { declared: &self.declared, nodes, batch_size, has_pipes, pipes_bring_reads },
+            &Inputs {
+                declared: &self.declared,
+                nodes,
+                batch_size,
+                has_pipes,
+                pipes_bring_reads,
+                are_paired_anew: false,
+            },
             &self.jobs,
         )
     }
@@ -177,6 +185,7 @@ const OTHER_HOME: Change = |it| {
     (it.command.identity.launcher, it.job().is_at_home) = (Launcher::Srun { home: "/other/state".into() }, false);
 };
 const OTHER_ASSEMBLY: Change = |it| it.command.identity.evaluated = 9;
+const OTHER_QUERY: Change = |it| it.command.dead_queries = [9].into();
 const TOUCHED: Change = |it| it.declared = vec![file(1, 9)];
 const EDITED: Change = |it| it.declared = vec![file(9, 9)];
 const MORE_FILES: Change = |it| it.declared.push(Declared { name: "/more.fq".into(), ..file(9, 9) });
@@ -278,6 +287,10 @@ fn the_saved_reads_of_a_file_serve_only_a_command_that_is_known_to_mean_them() {
         (&[GONE, FORCE, OTHER_RESULT], Resumes(1)),
         (&[GONE, OTHER_OUT], DOUBT),
         (&[GONE, OTHER_ASSEMBLY], DOUBT),
+        (&[GONE, OTHER_QUERY], DOUBT),
+        (&[GONE, OTHER_QUERY, WORD], Resumes(1)),
+        (&[GONE, OTHER_QUERY, KEPT, ITS_RESULT], DOUBT),
+        (&[GONE, OTHER_QUERY, |it| it.job().record.first_links = Some([9].into())], Resumes(1)),
         (&[GONE, SPENT, PEERS], Resumes(1)),
         (&[GONE, KEPT], DOUBT),
         (&[GONE, KEPT, WORD], Resumes(1)),

@@ -162,6 +162,33 @@ fn so_is_what_is_made_of_their_contigs_but_not_what_replaces_those() {
 }
 
 #[test]
+fn it_is_so_whatever_name_or_form_those_contigs_have_by_then() {
+    for (mode, rights) in [(PROJECT, 0), (STICKY, 0o044)] {
+        beside_a_neighbour(mode, |sandbox| {
+            write(sandbox, "out/private.fq", &sandbox.read("0.fq"), USER, 0o600);
+            sandbox.run(&format!("{ASSEMBLE} -o out/a out/private.fq"));
+            sandbox.run(&format!("{ASSEMBLE} --parts -o out/parts out/private.fq"));
+            for copy in ["out/a/v1.fa.gz", "moved.fa"] {
+                write(sandbox, copy, &sandbox.read("out/a/contigs.fa"), USER, 0o600 | rights);
+            }
+            let evaluate = "evaluate -t 1 --min-count 1 0.fq --assembly";
+            for (number, args) in [
+                "count -t 1 --min-count 1 out/a/v1.fa.gz".to_owned(),
+                format!("{evaluate} out/parts/contigs.fa"),
+                format!("{evaluate} moved.fa"),
+                format!("{ASSEMBLE} 0.fq --relative moved.fa").replace("--unitigs", ""),
+            ]
+            .iter()
+            .enumerate()
+            {
+                sandbox.run(&format!("{args} -o out/{number}"));
+                assert_eq!(rights_of_others(sandbox, &format!("out/{number}")), rights, "{args}");
+            }
+        });
+    }
+}
+
+#[test]
 fn they_stay_private_once_the_reads_are_gone_again() {
     beside_a_neighbour(PROJECT, |sandbox| {
         write(sandbox, "out/input.fq", &sandbox.read("0.fq"), USER, 0o600);

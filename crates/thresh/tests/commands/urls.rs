@@ -1,0 +1,73 @@
+//! Inputs at URLs: what is shown of them, and what becomes of their saved reads once they cannot be read.
+
+#[path = "../../../../tests/server.rs"]
+pub mod server;
+
+use std::fs;
+
+use self::server::{Fault, serve};
+use crate::common::{Sandbox, codes, until};
+
+const ASSEMBLE: &str = "assemble -t 2 -k 21 --min-count 1";
+
+#[test]
+fn no_message_repeats_a_secret_whichever_option_or_file_brings_it() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    for url in ["s3://id:hush@bucket/a.fq", "s3://id:h/hush@bucket/a.fq", "ftp://me:hush@127.0.0.1/a.fq"] {
+        sandbox.write("list", format!("{url}\n"));
+        sandbox.write("sheet", format!("a,{url}\n"));
+        for args in [
+            format!("{ASSEMBLE} -o out {url}"),
+            format!("{ASSEMBLE} -o out --list list"),
+            format!("{ASSEMBLE} -o out 0.fq --relative {url}"),
+            format!("{ASSEMBLE} -o out 0.fq --peers @list --rank 0 --job-name s --secret-file secret"),
+            format!("evaluate -o out 0.fq --assembly {url}"),
+            format!("plan {url}"),
+            "matrix -o out --samples sheet".to_owned(),
+        ] {
+            let log = sandbox.fail(&args);
+            assert!(!log.contains("hush"), "{args}: {log}");
+        }
+    }
+    let both = "http://127.0.0.1:1/a.fq http://me:hush@127.0.0.1:1/b.fq";
+    let log = sandbox.command("assemble -o out").arg(both).output().unwrap().stderr;
+    assert!(String::from_utf8(log).is_ok_and(|it| it.contains("several URLs") && !it.contains("hush")));
+}
+
+#[test]
+fn no_process_of_a_job_shows_a_secret_on_its_command_line() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let (url, _) = serve(sandbox.read("0.fq").into(), "0.fq?signature=hush");
+    let job = sandbox.start(&format!("{ASSEMBLE} --nodes 2 --serve -o out {url}"));
+    until("the job has published", || sandbox.path("out/contigs.fa").exists());
+    let lines = sandbox.processes().into_iter().map(|pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap());
+    let lines = Vec::from_iter(lines);
+    assert!(lines.len() == 3 && lines.iter().any(|it| it.contains("/0.fq")), "{lines:?}");
+    assert!(!lines.concat().contains("hush"), "{lines:?}");
+    sandbox.run("stop -o out");
+    assert_eq!(codes(vec![job]), [0]);
+}
+
+#[test]
+fn the_kept_reads_of_an_object_that_is_refused_serve_as_those_of_a_file_that_is_gone() {
+    for status in [403, 404, 400] {
+        let sandbox = Sandbox::new();
+        sandbox.write_shares_of_reads(1);
+        let (url, served) = serve(sandbox.read("0.fq").into(), "0.fq?id=1");
+        let job = format!("{ASSEMBLE} --keep-state --force --run-id r -o out");
+        sandbox.run(&format!("{job} {url}"));
+        let contigs = sandbox.read("out/contigs.fa");
+        served.lock().faults = vec![Some(Fault::Status(status)); 10_000];
+
+        sandbox.run(&format!("{} {url}", job.replace("assemble", "check")));
+        sandbox.run(&format!("{job} --gfa {url}"));
+        assert!(sandbox.path("out/graph.gfa").exists() && sandbox.read("out/contigs.fa") == contigs);
+        // The query may choose the object.
+        let other = url.replace("id=1", "id=2");
+        assert!(sandbox.fail(&format!("{job} {other}")).contains("may be another sample's"));
+        sandbox.run(&format!("{job} --use-saved-pipes {other}"));
+        assert!(sandbox.fail(&format!("{ASSEMBLE} -o new {url}")).contains(&status.to_string()));
+    }
+}
