@@ -17,8 +17,12 @@ pub trait Progress: Sync {
     fn expect(&self, units: usize);
     /// One unit of work is done.
     fn advance(&self);
-    /// Ends the whole job with this message. No other team will try again.
+    /// Ends the whole job with this message. No other team will try again, but the same command may succeed.
     fn fail(&self, message: String);
+    /// The same, for a reason that the same command would meet again.
+    fn refuse(&self, message: String) {
+        self.fail(message);
+    }
     /// This node has received so many bytes of super-k-mers, and has sent so many frames and bytes.
     fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64);
     /// This node has made so many insertions into hash tables in the latest round.

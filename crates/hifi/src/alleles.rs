@@ -1,4 +1,4 @@
-//! Finds the alleles of the drafts' sections, and has the first node purge the drafts by them.
+//! Finds the alleles of the drafts' sections, and has the node that holds the drafts purge the drafts by them.
 
 use foldhash::HashMap;
 use thresh_dna::mix;
@@ -60,13 +60,14 @@ impl Layout {
             tell_sections(&markers, bucket, &novel, outbox)
         })?;
         let novel = novel.of_team(team)?;
-        let (_, alleles) =
-            all_to_all(team, BucketLayout::with_buckets(team, 1), seen.non_empty(), |bucket, outbox| {
-                let mut all = Vec::from_iter(seen.take(bucket)?.records().map(|Seen(sighting)| sighting));
-                all.sort_unstable_by_key(|it| it.0.section());
-                let mut alleles = all.chunk_by(|a, b| a.0.section() == b.0.section()).filter_map(Allele::of_section);
-                alleles.try_for_each(|allele| outbox.send(0, &Of(allele)))
-            })?;
+        let to_one = BucketLayout::with_buckets(team, 1);
+        let roomiest = to_one.bucket_id(team.roomiest(), 0);
+        let (_, alleles) = all_to_all(team, to_one, seen.non_empty(), |bucket, outbox| {
+            let mut all = Vec::from_iter(seen.take(bucket)?.records().map(|Seen(sighting)| sighting));
+            all.sort_unstable_by_key(|it| it.0.section());
+            let mut alleles = all.chunk_by(|a, b| a.0.section() == b.0.section()).filter_map(Allele::of_section);
+            alleles.try_for_each(|allele| outbox.send(roomiest, &Of(allele)))
+        })?;
         (self.drafts, self.is_ploidy_doubtful) =
             purged(self.drafts, gathered(&alleles, 0)?, |it| novel.contains(it), Stated::new(options, read_bases));
         Ok(self)

@@ -1,4 +1,4 @@
-//! Finds the overlaps, reduces the string graph at the reads' homes, and has the first node lay out what is left.
+//! Finds the overlaps, reduces the string graph at the reads' homes, and has the node with the most room lay out what is left.
 
 use foldhash::HashMap;
 use thresh_exchange::{Result, Team};
@@ -66,7 +66,7 @@ pub(crate) struct Overlapped {
     pub found: Vec<RecordList>,
 }
 
-/// The reduced graph, on the first node.
+/// The reduced graph, on the [roomiest](Team::roomiest) node.
 pub struct Reduced {
     /// The number of its reads.
     pub nodes: u64,
@@ -76,7 +76,7 @@ pub struct Reduced {
     reads: Overlapped,
 }
 
-/// The drafts, on the first node.
+/// The drafts, on the [roomiest](Team::roomiest) node.
 pub struct Layout {
     pub(crate) drafts: Vec<Draft>,
     pub(crate) reads: Overlapped,
@@ -129,14 +129,15 @@ pub fn reduce(team: &Team, Reads { lists: found, summary }: Reads) -> Result<Red
         write_all(&part.arcs, &mut words);
         Ok(RecordList::new(words, team.pool())?)
     })?;
-    let to_first = BucketLayout::with_buckets(team, 1);
-    let (inboxes, [nodes, arcs]) = together(team, [to_first; 2], |[to_nodes, to_arcs]| {
+    let to_one = BucketLayout::with_buckets(team, 1);
+    let roomiest = to_one.bucket_id(team.roomiest(), 0);
+    let (inboxes, [nodes, arcs]) = together(team, [to_one; 2], |[to_nodes, to_arcs]| {
         let sent = to_arcs.map(parts.into_iter().enumerate().collect(), |(home, list), outbox| {
             let mut words = &list.read()?[..];
             let part = Subgraph { nodes: take_all(&mut words), arcs: take_all(&mut words) };
-            to_nodes.with_outbox(|outbox| part.nodes.iter().try_for_each(|&node| outbox.send(0, &Of(node))))?;
+            to_nodes.with_outbox(|outbox| part.nodes.iter().try_for_each(|&node| outbox.send(roomiest, &Of(node))))?;
             let arcs = part.reduced(onward.take(home)?.records());
-            arcs.iter().try_for_each(|&arc| outbox.send(0, &Of(arc)))?;
+            arcs.iter().try_for_each(|&arc| outbox.send(roomiest, &Of(arc)))?;
             Ok([part.nodes.len() as u64, arcs.len() as u64])
         })?;
         Ok([0, 1].map(|at| sent.iter().map(|it| it[at]).sum()))
@@ -221,17 +222,17 @@ impl Subgraph {
 }
 
 impl Reduced {
-    /// The memory that the first node needs of its pool for laying it out.
+    /// What its node needs of its pool for laying it out.
     pub fn bytes(&self) -> u64 {
         Graph::bytes(self.nodes, self.arcs).saturating_sub(THREAD_BYTES)
     }
 
     /// Lays it out. The other nodes go on at once.
     pub fn lay_out(self, team: &Team, options: &Options) -> Result<Layout> {
-        let of_first = |number: u64| if team.rank() == 0 { number as usize } else { 0 };
-        let memory = team.pool().reserve(of_first(self.bytes()))?;
+        let if_here = |number: u64| if team.rank() == team.roomiest() { number as usize } else { 0 };
+        let memory = team.pool().reserve(if_here(self.bytes()))?;
         let (nodes, arcs) =
-            (gathered(&self.inboxes[0], of_first(self.nodes))?, gathered(&self.inboxes[1], of_first(self.arcs))?);
+            (gathered(&self.inboxes[0], if_here(self.nodes))?, gathered(&self.inboxes[1], if_here(self.arcs))?);
         Ok(Layout {
             drafts: Graph::new(nodes, arcs).lay_out(options),
             reads: self.reads,

@@ -78,7 +78,7 @@ pub struct Tiles {
     /// The compressed bases in all drafts.
     pub(crate) span: u64,
     pub(crate) is_ploidy_doubtful: bool,
-    /// The origins of each draft, on the first node.
+    /// The origins of each draft, on the node that has laid them out.
     pub(crate) origins: Vec<[Option<Origin>; 2]>,
     /// Says which bucket each tile is in.
     owners: Dealer,

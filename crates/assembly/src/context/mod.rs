@@ -76,9 +76,9 @@ impl Context<'_> {
         self.node.ids[self.team.rank()]
     }
 
-    /// Ends the whole job with a message, and gives the error that the stage should return.
-    pub fn fail(&self, message: String) -> Interrupted {
-        self.progress.fail(message);
+    /// Ends the whole job for a reason that the same command would meet again. Gives the error that the stage should return.
+    pub fn refuse(&self, message: String) -> Interrupted {
+        self.progress.refuse(message);
         Interrupted::Dissolved
     }
 
@@ -88,7 +88,8 @@ impl Context<'_> {
             return Ok(());
         }
         let complaint = format!("{what} add up to {found:?} instead of {expected:?}, so nothing is published");
-        Err(self.fail(format!("{complaint}; this is a bug or faulty memory: run again, and report it")))
+        self.progress.fail(format!("{complaint}; this is a bug or faulty memory: run again, and report it"));
+        Err(Interrupted::Dissolved)
     }
 
     /// Does that for each of several quantities.

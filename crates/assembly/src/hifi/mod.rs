@@ -53,7 +53,9 @@ pub fn assemble_hifi(context: &Context) -> Result<Result<Finished, TooNoisy>> {
     let saved =
         |key| SavedSequences { context, k: 0, key, are_always_saved: context.node.spans_hosts && context.has_hic() };
     let save = move |finished: &Result<Finished, TooNoisy>, key| {
-        finished.iter().try_for_each(|it| saved(key).save(&it.sequences, || Ok((it.scale, &it.statistics))))
+        finished.iter().try_for_each(|it| saved(key).save(&it.sequences, || Ok((it.scale, &it.statistics))))?;
+        // Placing Hi-C is one long step, in which the loss of any host would otherwise repeat the layout.
+        if saved(key).are_always_saved { context.team.catch_up() } else { Ok(()) }
     };
     let restore = move |key| {
         saved(key).restore()?.map(|(sequences, note)| finish(context.team, sequences, note).map(Ok)).transpose()
@@ -80,7 +82,7 @@ fn cut(context: &Context) -> Result<Corrected> {
         share_hashes(context, &speeds.get(context.team)?);
     }
     if reads.summary.ids > MOST_READS {
-        return Err(context.fail(format!("at most {MOST_READS} long reads can be assembled together; give fewer")));
+        return Err(context.refuse(format!("at most {MOST_READS} long reads can be assembled together; give fewer")));
     }
     Ok(Corrected { reads: Ok(reads), spectrum: Spectrum::default() })
 }
@@ -118,21 +120,14 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
     context.enter(0, LAYOUT);
     revise_shares(context)?;
     let graph = thresh_hifi::reduce(team, reads)?;
-    let (graph_reads, lacking) = (graph.nodes, graph.bytes().saturating_sub(team.pool().limit()));
-    if team.rank() == 0 && lacking > 0 {
-        let (node, needed) = (context.node_id(), mebibytes(context.node.memory + lacking + lacking / 4));
-        return Err(context.fail(format!(
-            "node {node} needs {needed} of memory to lay out the graph of {graph_reads} reads; run again with more --memory or \
-             fewer --nodes"
-        )));
-    }
+    let graph_reads = graph.nodes;
+    ensure_room_for_graph(context, graph_reads, graph.bytes())?;
     let tiles = Tiles::new(
         team,
         graph.lay_out(team, context.options)?.purged(team, context.options, context.reads.summary.bases)?,
         context.reads.batches,
     )?;
     context.enter(0, CONSENSUS);
-    team.catch_up_with(Urgency::High)?;
     let scan = |visit: &(dyn Fn(usize, &_) -> _ + Sync)| {
         context.scan_reads(|_| true, || (), |(), number, batch| visit(number, batch)).map(drop)
     };
@@ -143,6 +138,21 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
     let mut statistics = Statistics { hifi: Some(used), libraries: vec![library(context)], ..Statistics::default() };
     statistics.tally.spectrum = spectrum;
     finish(team, sequences, (figures.scale(), statistics))
+}
+
+/// Refuses the job unless the roomiest node has so many bytes in its pool, for a graph of so many reads.
+fn ensure_room_for_graph(context: &Context, reads: u64, bytes: u64) -> Result<()> {
+    let (team, memory) = (context.team, context.node.memory);
+    let lacking = bytes.saturating_sub(team.pool().limit());
+    if team.rank() != team.roomiest() || lacking == 0 {
+        return Ok(());
+    }
+    Err(context.refuse(format!(
+        "one node needs {} of memory to lay out the graph of {reads} reads, and the largest has {}; run again with more \
+         --memory or fewer --nodes, since the nodes of a command share its memory",
+        mebibytes(memory + lacking + lacking / 4),
+        mebibytes(memory)
+    )))
 }
 
 fn library(Context { reads, .. }: &Context) -> Library {
@@ -161,12 +171,12 @@ fn library(Context { reads, .. }: &Context) -> Library {
 #[derive(Serialize, Deserialize)]
 struct Saved(thresh_hifi::ReadsSummary, Spectrum);
 
-/// The copies travel during the next stage, so first those of the last checkpoint are waited for.
+/// Each stage is dear, so the copies travel beside the first exchange of the next, which waits for them.
 fn save(team: &Team, corrected: Corrected, slot: Slot) -> Result<Corrected> {
-    team.catch_up_with(Urgency::High)?;
     if let Corrected { reads: Ok(reads), spectrum } = &corrected {
         slot.save(&Saved(reads.summary, spectrum.clone()), reads.portions(), |number| reads.portion(number))?;
     }
+    team.hurry(Urgency::Low);
     Ok(corrected)
 }
 

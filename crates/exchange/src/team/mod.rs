@@ -189,6 +189,12 @@ impl Team {
         self.capacities.get_or_init(|| vec![Capacity { threads: 1, pool_bytes: u64::MAX }; self.size()].into()).clone()
     }
 
+    /// The first of the ranks that have the largest pool. What one node must hold as a whole goes there.
+    pub fn roomiest(&self) -> usize {
+        let capacities = self.capacities();
+        (0..self.size()).rev().max_by_key(|&rank| capacities[rank].pool_bytes).expect("a team has a node")
+    }
+
     /// Takes the capacity of each rank, before any is asked for.
     pub fn set_capacities(&self, capacities: Vec<Capacity>) {
         self.capacities.set(capacities.into()).expect("the capacities are set first");

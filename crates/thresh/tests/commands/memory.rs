@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::common::{Sandbox, random_letters};
+use crate::common::{Sandbox, codes, random_letters};
 use rustix::process::{Pid, Signal, kill_process};
 
 pub const UNITIGS: &str = "--unitigs -k 31 --min-count 2";
@@ -514,4 +514,19 @@ fn two_thousand_lanes_of_mate_pairs_keep_within_the_least_memory() {
     let mebibytes = needed(&sandbox.fail(&format!("assemble -o out {TEAM} --memory 8M --list list")));
     sandbox.run(&format!("assemble -o out {TEAM} --memory {mebibytes}M --list list"));
     assert!(peaks(&sandbox).iter().all(|peak| 3 * peak <= mebibytes << 20), "{:?} of {mebibytes}M", peaks(&sandbox));
+}
+
+/// Short reads of one length contain no others, so all are in the graph.
+#[test]
+fn the_graph_of_hifi_reads_goes_to_the_host_with_most_room_and_is_refused_if_none_has_enough() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    let genome = random_letters(&mut rng, 30_000_000);
+    let read = |start: usize| format!(">{start}\n{}\n", &genome[start..start + 2500]);
+    sandbox.write("reads.fa", String::from_iter((0..genome.len() - 2500).step_by(160).map(read)));
+    let job = "assemble reads.fa --job-name sample -t 1 -o out#";
+    let alone = "--peers 127.0.0.1:1,127.0.0.1:2 --rank 0 --secret-file secret --memory 8M";
+    let least = format!("--memory {}M", needed(&sandbox.fail(&format!("{job} {alone}"))));
+    assert_eq!(codes(sandbox.start_peers(job, &[&least, &least])), [1, 1], "{}", sandbox.logs());
+    assert!(sandbox.logs().contains("to lay out the graph"), "{}", sandbox.logs());
+    assert_eq!(codes(sandbox.start_peers(job, &[&least, "--memory 400M"])), [0, 0], "{}", sandbox.logs());
 }

@@ -59,6 +59,10 @@ impl Progress for Phases<'_> {
         self.reporter.fail(Outcome::Failed(message));
     }
 
+    fn refuse(&self, message: String) {
+        self.reporter.fail(Outcome::Refused(message));
+    }
+
     fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64) {
         let load = &mut self.run_stats.lock().load;
         load.received_bytes += received_bytes;
