@@ -6,6 +6,9 @@
 //! Each node sees to the batches that it holds. It asks the others which of them they have, and sends each to whichever
 //! node would make it safer. A node that is leaving does not count as a holder, and does this once more before it ends.
 //! It then has the others read their copies of the streams, since its own are the last that could replace a damaged one.
+//!
+//! A team counts copies only when its epoch begins, and only the loss of a member begins another. So while a team is at work,
+//! whoever is handed a batch sees to it until members have all of its copies. So does a holder that is not in the team.
 
 mod own_files;
 
@@ -32,14 +35,14 @@ use crate::protocol::{CopierRequest, Durability, Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
 use crate::source::{BatchId, BatchVersion, Source};
 use crate::spec::Location;
-use crate::store::Store;
 use crate::store::placement::distance_on_ring;
 use crate::store::replicator::at_once_in_background;
+use crate::store::{Replica, Store};
 
 const REST: Duration = Duration::from_secs(1);
 /// A new team usually forms within this time, and makes no more copies than are needed.
 const WAIT_FOR_TEAM: Duration = Duration::from_secs(5);
-/// At the start of a run, the other holders may only be late.
+/// For so long after the start of a run, the other holders may only be late.
 const WAIT_FOR_FIRST_TEAM: Duration = Duration::from_secs(30);
 /// What the others hold is asked again after this long, since they copy too.
 const ROUND: Duration = Duration::from_secs(5);
@@ -58,6 +61,8 @@ pub(crate) struct Copier {
     rpc: Mutex<RpcClient>,
     /// The nodes that have no use for a batch, each with its name and digest. They would otherwise be sent it for ever.
     unwanted: parking_lot::Mutex<BTreeSet<(usize, BatchId, u64)>>,
+    /// Whether another node's copier has called. That one has found no team, and has waited for late nodes long enough.
+    was_asked: AtomicBool,
 }
 
 /// A node that stays, and takes copies.
@@ -76,9 +81,9 @@ struct Taker {
 enum Goal {
     /// Every batch has all of its copies, of which this node's is one.
     Restored,
-    /// Those of the streams have all of them elsewhere. A team does not miss what only nodes outside it hold of an open stream,
-    /// and counts the copies of a member whose disk can no longer be trusted.
-    GivenToTeam,
+    /// Members have all copies of those that the team has not counted. They are the ones that this node has been handed, and all
+    /// of the streams unless it `is_relied_on`, as a member with a sound disk is.
+    GivenToTeam { is_relied_on: bool },
     /// Every batch is on a node that stays.
     HandedOver,
     /// Such a node has just read and synced each of those of the streams.
@@ -89,8 +94,8 @@ impl Goal {
     fn covers(self, source: &Source, view: &View) -> bool {
         match self {
             Self::HandedOver => true,
-            Self::Restored => source.is_stream() || view.spans_hosts(),
-            Self::GivenToTeam | Self::Verified => source.is_stream(),
+            Self::Restored | Self::GivenToTeam { .. } => source.is_stream() || view.spans_hosts(),
+            Self::Verified => source.is_stream(),
         }
     }
 }
@@ -108,43 +113,58 @@ enum Round {
 
 impl Copier {
     pub fn new(follower: Arc<Follower>) -> Self {
-        Self { rpc: Mutex::new(follower.rpc.unconnected()), unwanted: Default::default(), follower }
+        Self {
+            rpc: Mutex::new(follower.rpc.unconnected()),
+            unwanted: Default::default(),
+            was_asked: false.into(),
+            follower,
+        }
     }
 
     /// Copies whatever no team has seen to for a while. It never returns.
     pub async fn run(self: Arc<Self>) {
         // The last epoch for which the team has been given all.
-        let (mut since, mut given) = (Instant::now(), None);
+        let (began, mut since, mut given) = (Instant::now(), Instant::now(), None);
         loop {
             sleep(REST).await;
-            let epoch = Some(self.follower.job_update.borrow().view.epoch);
-            let round = match self.due().filter(|&(goal, _)| goal != Goal::GivenToTeam || given != epoch) {
+            let (epoch, uncounted) =
+                (Some(self.follower.job_update.borrow().view.epoch), self.follower.store.uncounted());
+            let is_needed = |&(goal, _): &(Goal, _)| match goal {
+                Goal::GivenToTeam { is_relied_on } => !uncounted.is_empty() || !is_relied_on && given != epoch,
+                _ => true,
+            };
+            let round = match self.due(began).filter(is_needed) {
                 Some((_, wait)) if since.elapsed() < wait => continue,
                 Some((goal, _)) => Some((goal, self.copy(goal, Duration::ZERO, CALL_LIMIT).await)),
                 None => None,
             };
             match round {
                 Some((_, Round::Advanced)) => continue,
-                Some((Goal::GivenToTeam, Round::Done)) => given = epoch,
+                Some((Goal::GivenToTeam { is_relied_on }, Round::Done)) => {
+                    self.follower.store.note_counted(&uncounted);
+                    given = epoch.filter(|_| !is_relied_on);
+                }
                 _ => {}
             }
             since = Instant::now();
         }
     }
 
-    /// What is left to this node, and for how long it first waits for a team to do it.
-    fn due(&self) -> Option<(Goal, Duration)> {
+    /// What is left to this node, whose process `began` then, and for how long it first waits for a team to do it.
+    fn due(&self, began: Instant) -> Option<(Goal, Duration)> {
         let Follower { config, contact, progress, store, job_update, .. } = &*self.follower;
         let (contact, report) = (*contact.borrow(), progress.report());
         if contact.has_ended || report.has_withdrawn {
             None
         } else if contact.does_team_copy(config) {
             let is_relied_on = job_update.borrow().admitted && store.is_sound();
-            (!is_relied_on && !report.is_leaving).then_some((Goal::GivenToTeam, WAIT_FOR_TEAM))
+            (!report.is_leaving).then_some((Goal::GivenToTeam { is_relied_on }, WAIT_FOR_TEAM))
         } else if report.is_leaving {
             Some((Goal::HandedOver, 2 * REST))
         } else {
-            Some((Goal::Restored, if report.job.is_some() { WAIT_FOR_TEAM } else { WAIT_FOR_FIRST_TEAM }))
+            let is_new = report.job.is_none() && began.elapsed() < WAIT_FOR_FIRST_TEAM;
+            let may_be_early = is_new && !self.was_asked.load(Relaxed);
+            Some((Goal::Restored, if may_be_early { WAIT_FOR_FIRST_TEAM } else { WAIT_FOR_TEAM }))
         }
     }
 
@@ -237,6 +257,10 @@ impl Copier {
         let covered = manifest.sources.iter().filter(|it| goal.covers(it, &manifest.view));
         let sources = BTreeMap::from_iter(covered.map(|it| (it.id, it.is_stream())));
         replicas.retain(|it| sources.contains_key(&it.version.id.source));
+        if let Goal::GivenToTeam { is_relied_on } = goal {
+            let uncounted = store.uncounted();
+            replicas.retain(|it| uncounted.contains(&it.key()) || !is_relied_on && sources[&it.version.id.source]);
+        }
         if replicas.is_empty() {
             return Round::Done;
         }
@@ -246,16 +270,24 @@ impl Copier {
         let (is_leaving, verifies) = (matches!(goal, Goal::HandedOver | Goal::Verified), goal == Goal::Verified);
         let copies = if is_leaving { 1 } else { config.spec.most_copies };
         // An earlier process may have ended before it synced.
-        let is_synced = goal == Goal::Restored && timeout(manifest.view.disk_timeout(), store.sync()).await.is_ok();
-        let own = (is_synced && store.is_sound()).then_some(&config.location);
+        let is_synced = !is_leaving && timeout(manifest.view.disk_timeout(), store.sync()).await.is_ok();
+        let own = (is_synced && store.is_sound()).then_some((config.node, &config.location));
+        let (is_for_team, is_relied_on) =
+            (matches!(goal, Goal::GivenToTeam { .. }), goal == Goal::GivenToTeam { is_relied_on: true });
+        // That of the copies on which the goal relies, and then that of all.
         let safety = |takers: &[Taker], at: usize, new: Option<&Taker>| {
             let holders = takers.iter().filter(|it| it.held.contains(at)).chain(new);
-            Redundancy::of(holders.map(|it| &it.location).chain(own), copies)
+            let holders = holders.map(|it| (it.node, &it.location)).chain(own);
+            let is_member = |node| !manifest.view.absent.contains(&node) && (node != config.node || is_relied_on);
+            let relied_on = holders.clone().filter(|&(node, _)| !is_for_team || is_member(node));
+            [Redundancy::of(relied_on.map(|it| it.1), copies), Redundancy::of(holders.map(|it| it.1), copies)]
         };
+        let wanted = Redundancy::of_job(&config.spec, &manifest.view, &manifest.arguments.processes);
         let are_handed_over = |takers: &[Taker]| {
-            goal != Goal::Restored && (0..replicas.len()).all(|at| safety(takers, at, None).hosts == copies)
+            let is_enough = |has: Redundancy| if is_leaving { has.nodes > 0 } else { !has.is_short_of(wanted) };
+            goal != Goal::Restored && (0..replicas.len()).all(|at| is_enough(safety(takers, at, None)[0]))
         };
-        let keys = replicas.iter().map(|it| (it.version.id, it.version.digest)).collect();
+        let keys = replicas.iter().map(Replica::key).collect();
         let request = if verifies { CopierRequest::HoldsSound(keys) } else { CopierRequest::Holds(keys) };
         let question = &Request::Copier { job: manifest.job, request };
         let limit = answer_limit(&manifest) + more_time + TIME_TO_VERIFY * u32::from(verifies);
@@ -370,6 +402,7 @@ impl Copier {
         if !stays() {
             return Response::Refused("it is about to end".to_owned());
         }
+        self.was_asked.store(true, Relaxed);
         let is_blank = manifest.inspect(|_| ()).is_none() && store.is_empty();
         if let CopierRequest::HoldsSound(versions) = &request {
             let _ = timeout(TIME_TO_VERIFY, join(store.verify(versions.clone().into_iter(), 0), store.sync())).await;

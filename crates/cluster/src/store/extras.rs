@@ -1,7 +1,9 @@
 //! Takes the replicas that other nodes send [without a team](crate::copier), and says what there is to send.
 //!
 //! Such an *extra* belongs to no epoch. A team relies on its inventory, so the job's program sees it only from the next one on.
+//! That may never begin, so the extra is *uncounted* until the copier has found its further copies.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -17,6 +19,16 @@ impl Store {
     pub fn all_replicas(&self) -> Vec<Replica> {
         let state = self.state.lock();
         state.replicas.values().filter(|it| !state.is_ruled_out(it.key())).cloned().collect()
+    }
+
+    /// The replicas that have come as extras, and may lack further copies.
+    pub fn uncounted(&self) -> BTreeSet<Key> {
+        self.state.lock().uncounted.clone()
+    }
+
+    /// Notes that members of a team have all copies of these.
+    pub fn note_counted(&self, keys: &BTreeSet<Key>) {
+        self.state.lock().uncounted.retain(|key| !keys.contains(key));
     }
 
     /// Whether what it has synced will outlive the process.

@@ -97,7 +97,7 @@ pub(crate) struct Replica {
 }
 
 /// The name of a batch and the digest of one of its versions.
-type Key = (BatchId, u64);
+pub(crate) type Key = (BatchId, u64);
 /// A segment, and the offset at which a record begins.
 type Place = (Arc<dyn File>, u64);
 
@@ -110,7 +110,7 @@ impl Replica {
         move |(file, offset)| Self { version, is_first, is_last, summary, sketch, bytes, is_extra: false, file, offset }
     }
 
-    fn key(&self) -> Key {
+    pub fn key(&self) -> Key {
         (self.version.id, self.version.digest)
     }
 
@@ -158,6 +158,8 @@ impl Drop for DiskWork {
 #[derive(Default)]
 struct State {
     replicas: BTreeMap<Key, Replica>,
+    /// See [`Store::uncounted`].
+    uncounted: BTreeSet<Key>,
     dropped: dropped::Dropped,
     /// See [`Store::proven_checksums`]. Each comes with the epoch in which it was written.
     proven: BTreeMap<SourceId, Vec<(u64, SourceChecksum)>>,
@@ -364,6 +366,7 @@ impl State {
         if self.dropped.contains(replica.version) {
             return;
         }
+        self.uncounted.extend(replica.is_extra.then(|| replica.key()));
         self.replicas.entry(replica.key()).or_insert(replica);
     }
 

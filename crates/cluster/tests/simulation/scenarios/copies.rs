@@ -528,3 +528,64 @@ pub fn hosts_with_full_disks_leave_in_time() -> Script {
     job.start_crashed();
     job
 }
+
+/// So many hosts have saved an open stream. Gives two that share batches.
+fn with_two_holders(hosts: usize) -> (Script, Vec<Port>) {
+    let mut job = half_saved(hosts, |it| it.cut_into(60));
+    job.save_rest();
+    let shared = Vec::from_iter(job.judge().copies().into_values().filter(|it| it.len() == 2 && !it.contains(&0)));
+    let holders = Vec::from_iter(shared[fastrand::usize(..shared.len())].iter().copied());
+    (job, holders)
+}
+
+fn await_team_without(job: &mut Script, nodes: &[Port]) {
+    let others = job.others(nodes);
+    job.wait_until("the others go on", |job| {
+        job.status_at(&others).is_some_and(|it| Script::members_of(&it) == others)
+    });
+}
+
+fn await_copies_on_members(job: &mut Script) {
+    let members = BTreeSet::from_iter(job.members());
+    let took = job.wait_until("members have two copies of each batch", |job| {
+        job.judge().copies().values().filter(|holders| (*holders & &members).len() >= 2).count() == job.batches()
+    });
+    assert!(took < seconds(15), "it took {took:?}");
+}
+
+/// They are no members, so their leaving begins no epoch.
+pub fn what_two_hosts_hand_over_as_they_wake_gets_its_second_copy() -> Script {
+    let (mut job, holders) = with_two_holders(pick(&[5, 6]));
+    holders.iter().for_each(|&node| job.pause(node, true));
+    await_team_without(&mut job, &holders);
+    job.wait(seconds(2));
+    holders.iter().for_each(|&node| job.pause(node, false));
+    take_away(&mut job, &holders);
+    await_copies_on_members(&mut job);
+    job.destroy([pick(&job.members())]);
+    assert!(!job.judge().has_lost_batch());
+    job.start_crashed();
+    job
+}
+
+pub fn hosts_that_are_left_out_do_not_count_each_others_copies() -> Script {
+    let (mut job, holders) = with_two_holders(6);
+    job.cut_links(&holders, &job.others(&holders)[1..]);
+    await_team_without(&mut job, &holders);
+    await_copies_on_members(&mut job);
+    job.close();
+    job.heal();
+    job.take_for_closed()
+}
+
+/// Nodes 3 and 4 are left, and some batches are only on the first, which is a new process.
+pub fn a_restarted_host_of_a_paused_job_soon_restores_its_copies() -> Script {
+    let mut job = half_saved(5, |it| it.cut_into(60));
+    job.save_rest();
+    job.kill([3]);
+    job.destroy([0, 1, 2]);
+    job.start([3]);
+    let took = job.wait_until("each batch has its copies", |job| job.judge().fewest_copies() >= 2);
+    assert!(took < seconds(20), "it took {took:?}");
+    job.abandon()
+}

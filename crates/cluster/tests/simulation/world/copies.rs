@@ -1,4 +1,5 @@
 //! Demands of every seed that no acknowledged batch stays short of copies while a live, sound host could take one.
+//! If a team is at work, members must have them, since nothing notices the loss of another node.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -48,9 +49,14 @@ impl World {
             let racks = BTreeSet::from_iter(nodes.iter().map(|&node| workload.rack_of(node))).len();
             [nodes.len(), hosts, racks.min(2)].map(|count| count.min(workload.spec.most_copies))
         };
+        let nodes = self.cluster.status().filter(|it| it.pause.is_none()).map(|it| it.nodes).unwrap_or_default();
+        let members =
+            &BTreeSet::from_iter(nodes.iter().filter(|it| it.role == Role::Member).map(|it| it.node)) & &sound;
+        let has_enough =
+            |holders: &_, takers| spread(holders).into_iter().zip(spread(takers)).all(|(has, could)| has >= could);
         for (batch, holders) in self.judge.holders_of_acknowledged() {
             let staying = holders.iter().copied().filter(|&node| self.cluster.stays(node)).collect();
-            let are_enough = spread(&staying).into_iter().zip(spread(&sound)).all(|(has, could)| has >= could);
+            let are_enough = has_enough(&staying, &sound) && has_enough(&(&holders & &members), &members);
             self.judge.count(AT_REST, 1);
             if holders.is_empty() {
                 self.last_lacked.insert(batch.clone(), now);
@@ -58,7 +64,7 @@ impl World {
             let is_being_resent = self.last_lacked.get(&batch).is_some_and(|&last| now < last + RESENDING_LIMIT);
             assert!(
                 holders.is_disjoint(&sound) || are_enough || is_being_resent,
-                "promise 1: {batch} stays on nodes {holders:?}, though nodes {sound:?} are sound"
+                "promise 1: {batch} stays on nodes {holders:?}, though nodes {sound:?} are sound, and {members:?} are members"
             );
         }
     }
