@@ -191,7 +191,6 @@ fn spell<'a>(
 ) -> Stage<'a, Draft<Spelt>> {
     let announce = move |step| match step {
         Step::Recruit => {
-            context.team.hurry(Urgency::Medium);
             context.enter(k, RECRUIT);
             context.progress.expect(batches.numbers.len());
         }

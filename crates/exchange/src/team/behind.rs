@@ -31,8 +31,6 @@ pub enum Urgency {
     /// Once it [catches up](Team::catch_up) with everything.
     Low,
     /// Once it [catches up with that](Team::catch_up_with), or with what is less urgent.
-    Medium,
-    /// Likewise.
     High,
     /// Before its next step.
     Now,
@@ -43,7 +41,7 @@ pub enum Urgency {
 pub(super) struct Mood {
     pub is_at_barrier: bool,
     /// How often the work of each urgency has been [hurried](Team::hurry).
-    hurries: [u32; 4],
+    hurries: [u32; 3],
 }
 
 /// Tells when a node has time for some work in the background.
@@ -163,7 +161,7 @@ mod tests {
                     seen.fetch_add(all_done.load(SeqCst), SeqCst);
                     Ok(())
                 };
-                team.do_behind(Urgency::Medium, work, then);
+                team.do_behind(Urgency::Low, work, then);
                 let step = || team.all_reduce((), |(), ()| ()).unwrap();
                 team.catch_up_with(Urgency::High).unwrap();
                 (0..20).for_each(|_| step());
@@ -171,7 +169,7 @@ mod tests {
                 if catches_up {
                     team.catch_up().unwrap();
                 } else {
-                    team.hurry(Urgency::Medium);
+                    team.hurry(Urgency::Low);
                     team.exchange(|_| Ok(())).unwrap();
                     step();
                 }
@@ -199,7 +197,7 @@ mod tests {
     fn work_stops_giving_way_once_it_is_hurried_or_has_had_its_time() {
         Team::run_in_memory(1, 1, |team| {
             let [low, high] = [Urgency::Low, Urgency::High].map(|it| team.leisure(it, HOUR));
-            team.hurry(Urgency::Medium);
+            team.hurry(Urgency::High);
             let (brief, later) = (team.leisure(Urgency::Low, Duration::ZERO), team.leisure(Urgency::High, HOUR));
             let goes_on = |it: Leisure| async { tokio::time::timeout(Duration::from_millis(20), it.wait(HOUR)).await };
             let outcomes = [low, high, brief, later].map(|it| team.wait_for_self(goes_on(it)).unwrap().is_ok());

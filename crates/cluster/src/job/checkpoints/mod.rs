@@ -3,7 +3,7 @@
 //! A node writes each portion that it contributes to its own disk, and goes on with its work. The [`copies`] travel to its partners while
 //! both ends wait at barriers, so they cost little to a host that the team is waiting for. After [`TIME_AT_LEISURE`] they wait no more. Saving thus takes no step, and a loss
 //! until the copies have arrived costs the work since the checkpoint before. Under churn the next step waits for them. Otherwise each has
-//! an [`Urgency`]. It is high for the second copy of a replacement that makes others needless, medium for its third, and low for all else.
+//! an [`Urgency`]. It is high for a replacement that makes others needless, and low for all else.
 //! See `journal/copies-behind-the-work.md`.
 //! When a team begins, every node reads and checks what it has, and one [`survey`] shows of which checkpoints all portions are there.
 //!
@@ -17,7 +17,7 @@
 //! - A checkpoint is used only if the present team holds a sound copy of every portion of one *version*. A version is
 //!   what one team saved under one key in one attempt, so portions that were cut in different ways are never mixed, and a
 //!   version alone says what a checkpoint holds.
-//! - An earlier checkpoint is deleted only after every portion of its replacement has as many copies as a batch.
+//! - An earlier checkpoint is deleted only after every portion of its replacement has all of its copies.
 //! - Everything in a checkpoint can be computed again from the saved reads. So checkpoints are not synced, and losing
 //!   one costs only time.
 
@@ -30,7 +30,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use parking_lot::Mutex;
 use thresh_assembly::{Checkpoint, Checkpoints, Portions, Role};
 use thresh_exchange::{Result, Scheduler, Urgency};
@@ -164,12 +163,8 @@ impl<'a> DiskCheckpoints<'a> {
                 disk.remove(&name.text())
             })
         };
-        self.member.team.do_behind(self.unless_under_churn(urgency), sending, delete);
+        self.member.team.do_behind(if self.member.is_under_churn { Urgency::Now } else { urgency }, sending, delete);
         Ok(())
-    }
-
-    fn unless_under_churn(&self, urgency: Urgency) -> Urgency {
-        if self.member.is_under_churn { Urgency::Now } else { urgency }
     }
 }
 
@@ -223,8 +218,8 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let is_in_use = |it: &u64| *it != key && role_of(*it) == Role::Replacement && self.in_use.lock().contains(it);
         let replaces_any = role == Role::Replacement && !self.on_disk.lock().keys().all(is_in_use);
         let urgency = if replaces_any { Urgency::High } else { Urgency::Low };
-        let leisure = |urgency| (!self.member.is_under_churn).then(|| team.leisure(urgency, TIME_AT_LEISURE));
-        self.incoming.open((key, version), writer.clone(), team.interrupter(), leisure(urgency));
+        let leisure = (!self.member.is_under_churn).then(|| team.leisure(urgency, TIME_AT_LEISURE));
+        self.incoming.open((key, version), writer.clone(), team.interrupter(), leisure.clone());
 
         let tally = Tally { rank: team.rank(), portions: numbers.len() }.number();
         let write = |(index, number)| Ok((number as u64, writer.append(number as u64, &portion(index)?)?));
@@ -232,21 +227,15 @@ impl Checkpoints for DiskCheckpoints<'_> {
         records.push((tally, writer.append(tally, &[])?));
 
         let (placement, copies) = (self.member.placement_for_checkpoints(), self.copies(role));
-        let (has_further, mut first, mut further) = (copies > self.member.copies, Vec::new(), Vec::new());
+        let mut lacking = Vec::new();
         for (turn, (number, record)) in records.iter().enumerate() {
             // Every node deals its portions to its partners in the same turns, so each is sent as many as the others.
             let targets = placement.first_targets(copies, turn);
-            let mut targets = Vec::from_iter(targets.into_iter().map(|rank| (rank, *number, record.clone())));
-            let is_further = has_further && targets.len() >= self.member.copies;
-            further.extend(targets.pop_if(|_| is_further));
-            first.extend(targets);
+            lacking.extend(targets.into_iter().map(|rank| (rank, *number, record.clone())));
         }
         let windows = if replaces_any { (team.pool().limit() / POOL_PER_WINDOW).clamp(1, MOST_WINDOWS) } else { 1 };
-        let send = |copies, urgency| {
-            let pace = (leisure(urgency), windows as usize);
-            copies::send(self.replicator.clone(), self.scheduler.clone(), (key, version), copies, pace)
-        };
-        let (first, further) = (send(first, urgency).shared(), send(further, urgency.min(Urgency::Medium)));
+        let pace = (leisure, windows as usize);
+        let sending = copies::send(self.replicator.clone(), self.scheduler.clone(), (key, version), lacking, pace);
 
         let saved = Held::saved(version, description, records.into_iter().collect());
         self.on_disk.lock().insert(key, Some(saved.clone()));
@@ -259,11 +248,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
             self.in_use.lock().insert(key);
             if self.member.is_under_churn { &[] } else { &[Role::Supplement] }
         };
-        self.replace_others((key, version), replaced, urgency, first.clone())?;
-        if has_further {
-            let then_further = async { first.await.map(|()| further)?.await };
-            team.do_behind(self.unless_under_churn(urgency.min(Urgency::Medium)), then_further, || Ok(()));
-        }
+        self.replace_others((key, version), replaced, urgency, sending)?;
         Ok(saved.into_checkpoint())
     }
 

@@ -93,6 +93,20 @@ pub fn the_graph_is_built_once_though_most_hosts_that_saved_it_are_lost() -> Scr
     job
 }
 
+pub fn the_graph_outlives_any_two_hosts_as_soon_as_the_work_on_the_pairs_begins() -> Script {
+    let mut job = started(6).with_fixed_latency(Duration::from_millis(20));
+    job.wait_until("the reads are placed", |job| job.work_in(1).contains_key(PHASES_OF_PAIRS[0].name()));
+    let first = fastrand::usize(..6);
+    let victims = [first, (first + 1) % 6];
+    job.cut_power(victims);
+    victims.into_iter().for_each(|victim| job.replace_disk(victim, Disk::default()));
+    let (status, _) = job.assemble();
+    for work in (2..=status.epoch).map(|epoch| job.work_in(epoch)) {
+        assert!(!work.contains_key(Phase::CLEAN.name()), "{work:?}");
+    }
+    job
+}
+
 /// The losses also strike while tasks are being saved or restored.
 pub fn twenty_losses_at_any_moments_change_no_byte() -> Script {
     let (mut job, mut losses, odds) = (started(pick(&[6, 9])), 0, pick(&[60, 150]));

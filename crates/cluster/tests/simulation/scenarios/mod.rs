@@ -35,6 +35,7 @@ scenarios! {
     churn::a_job_advances_though_each_team_does_only_one_long_thing: 6,
     churn::a_job_that_advances_between_losses_outlasts_its_pause_limit: 4,
     churn::the_graph_is_built_once_though_most_hosts_that_saved_it_are_lost: 4,
+    churn::the_graph_outlives_any_two_hosts_as_soon_as_the_work_on_the_pairs_begins: 24,
     churn::losses_among_unequal_hosts_change_no_byte: 12,
     churn::twenty_losses_at_any_moments_change_no_byte: 12,
     churn::a_loss_while_publishing_does_not_undo_the_contigs: 4,
