@@ -64,7 +64,7 @@ pub use node::Node;
 pub use pairing::{Mates, Pairing};
 pub use pipe_checksums::PipeChecksums;
 pub use platform::{Disk, File, Network, Observer, Platform};
-pub use protocol::job_state::{Outcome, Success};
+pub use protocol::job_state::{Outcome, PANICS_RECUR, Success};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use provenance::{AssemblyVersion, LaneDigest, Provenance, ReadLane, digest_of_names};
 pub use source::{BEFORE_READER, FileIdentity, ShownInputs};

@@ -483,6 +483,7 @@ impl Follower {
                 || self.progress.hung_lookups.load(Relaxed) > 0
                 || !known.admitted && self.progress.is_program_running(),
             is_superseded: self.is_superseded.load(Relaxed),
+            knows_of_panics: self.progress.panicked.lock().len() > 1,
             synced_manifest: self.manifest.synced_version(),
             ..self.progress.report_with_effort(known.view.link_timeout / 2)
         };

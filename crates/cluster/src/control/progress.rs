@@ -1,6 +1,7 @@
 //! What a node has to report, which its program writes and each heartbeat reads.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub(crate) struct Progress {
     /// Where the contigs were when this node last heard that its team had found them.
     pub contigs: Mutex<Option<String>>,
     pub hung_lookups: AtomicUsize,
+    /// The nodes that have told this one that they have panicked.
+    pub panicked: Mutex<BTreeSet<usize>>,
     /// When the program was last seen to make progress.
     advanced: Mutex<Option<Instant>>,
     gauges: Arc<Gauges>,
@@ -68,6 +71,7 @@ impl Progress {
             has_failed_to_copy: false.into(),
             contigs: Mutex::default(),
             hung_lookups: 0.into(),
+            panicked: Mutex::default(),
             advanced: Mutex::default(),
             gauges,
             traffic,

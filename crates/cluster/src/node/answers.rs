@@ -74,6 +74,10 @@ impl Node {
             Request::Heartbeat(_) => unreachable!("it has been answered"),
             Request::Ping => Response::Done,
             Request::Incarnation => Response::Incarnation(context.config.incarnation),
+            Request::Panicked(node) => {
+                self.follower.progress.panicked.lock().insert(node);
+                Response::Done
+            }
             Request::Echo(bytes) => Response::Echo(bytes),
             Request::Inputs => {
                 let inputs = context.config.inputs.clone();

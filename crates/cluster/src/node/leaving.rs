@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use super::{LINGER, Node};
 use crate::control::follower::Follower;
 use crate::job::node_context::NodeContext;
+use crate::protocol::Request;
 use crate::protocol::messages::{LATELY, Phase, Report, State, heartbeat_interval};
 use crate::protocol::view::View;
 use crate::stopwatch::unless_still;
@@ -18,6 +20,8 @@ const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
 const TIME_ON_FULL_LINK: Duration = Duration::from_secs(30);
 /// On a thin link, batches starve its heartbeats, and each team gives it up before one has arrived. After so many it does without.
 const MOST_FRUITLESS_TEAMS: usize = 2;
+/// The members that hear of a panic.
+const TOLD_OF_PANIC: usize = 8;
 
 impl Node {
     /// Has the team take over whatever only this node has, while [`Node::run`] runs. The process should end once this returns.
@@ -90,6 +94,14 @@ impl Node {
             progress.ask_to_leave();
             tokio::time::sleep(2 * heartbeat_interval(config.spec.peers.len())).await;
         }
+    }
+
+    /// Tells the first few members that this process has panicked, since any one of them, or the leader, may be the next.
+    pub async fn tell_of_panic(&self) {
+        let Follower { config, rpc, job_update, .. } = &*self.follower;
+        let (members, news) =
+            (job_update.borrow().view.members(config.spec.peers.len()), Request::Panicked(config.node));
+        join_all(members.into_iter().take(TOLD_OF_PANIC).map(|node| rpc.call(node, &news))).await;
     }
 
     /// Notes in the node's folder that this process ends, so that the folder may move to any host. Only the first call writes.

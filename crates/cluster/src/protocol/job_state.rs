@@ -277,6 +277,9 @@ pub(crate) enum Command {
 /// Why a job fails after [`Stop::WithoutContigs`].
 pub(crate) const STOPPED: &str = "stopped by a client";
 
+/// Why a job fails once two of its nodes have panicked. The others would meet the same bug, one after another.
+pub const PANICS_RECUR: &str = "nodes have panicked again and again, so thresh has a bug; please report their messages";
+
 /// How a job ends that a client has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Stop {

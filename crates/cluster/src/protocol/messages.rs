@@ -271,6 +271,8 @@ pub(crate) struct Report {
     pub has_handed_over: bool,
     /// Whether it has `--force`, and a later command with that option and the same OUT has named other reads for its node.
     pub is_superseded: bool,
+    /// Whether two nodes have told it that they have panicked.
+    pub knows_of_panics: bool,
     /// The [`JobManifest::sources_version`] of the manifest that it has synced.
     pub synced_manifest: Option<u64>,
 }

@@ -134,6 +134,8 @@ pub(crate) enum Request {
     Copier { job: u64, request: CopierRequest },
     /// To any node: which process is it?
     Incarnation,
+    /// To a few members, from this node, whose process is about to end for a panic.
+    Panicked(usize),
 }
 
 /// What the [copier](crate::copier) asks.

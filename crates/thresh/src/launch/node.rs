@@ -18,7 +18,7 @@ use crate::client::pipes::Pipes;
 use crate::client::progress;
 use crate::host::machine;
 use crate::output::end::End;
-use crate::process::exit::Transient;
+use crate::process::exit::{self, Transient};
 use crate::process::memory;
 use crate::process::memory::AllocatorTuning;
 use crate::process::termination::{Postponement, await_time_limit, end_by};
@@ -153,6 +153,8 @@ pub async fn run_on(
     let work = async {
         let node = startup.run(platform).await.map_err(|error| cannot_start(folder, error))?;
         on_start(&node);
+        let (runtime, if_alive) = (Handle::current(), Arc::downgrade(&node));
+        exit::after_panic(move || if_alive.upgrade().iter().for_each(|it| runtime.block_on(it.tell_of_panic())));
         let postponement = Postponement::begin(if is_peer { &[libc::SIGINT, libc::SIGHUP] } else { &[] });
         let _note = NoteOfEnd(node.clone());
         let leave = async {

@@ -4,11 +4,11 @@
 //! a lost host whose file another has too. So a node whose copy has missed the comparison reads it through before it exits.
 
 use anyhow::{Result, anyhow, bail};
-use thresh_cluster::{AssemblyVersion, Node, Outcome, ReadLane, SavedJob, Success};
+use thresh_cluster::{AssemblyVersion, Node, Outcome, PANICS_RECUR, ReadLane, SavedJob, Success};
 use thresh_reads::Stamp;
 
 use crate::args::Job;
-use crate::process::exit::Transient;
+use crate::process::exit::{Panicked, Transient};
 use crate::process::patience::Patience;
 
 /// However short the pause limit, the reading of one batch may take this many seconds.
@@ -82,6 +82,7 @@ pub fn into_result(job: &Job, outcome: Outcome) -> Result<()> {
             Ok(())
         }
         Outcome::BadInput(reason) | Outcome::Refused(reason) => Err(anyhow!(reason)),
+        Outcome::Failed(reason) if reason == PANICS_RECUR => Err(Panicked.into()),
         Outcome::Failed(reason) => Err(Transient(reason).into()),
     }
 }

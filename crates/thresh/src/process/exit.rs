@@ -4,8 +4,11 @@
 //! itself exits with 2 if it cannot parse the command line.
 
 use std::io::{self, ErrorKind, Write};
+use std::sync::{OnceLock, mpsc};
+use std::time::Duration;
 
 use rustix::io::Errno;
+use thresh_cluster::PANICS_RECUR;
 use thresh_reads::{Cause, InputError};
 
 use super::log;
@@ -22,6 +25,10 @@ const CANNOT_START_THREAD: [&str; 3] = ["failed to spawn thread", "can't spawn w
 pub const NO_MORE_THREADS: &str =
     "cannot start another thread; use fewer --threads or --nodes, or raise the limit on processes (ulimit -u)";
 
+/// What a process does between a panic and its end, and for how long at most.
+static AFTER_PANIC: OnceLock<Box<dyn Fn() + Send + Sync>> = OnceLock::new();
+const TIME_AFTER_PANIC: Duration = Duration::from_secs(1);
+
 /// A failure that is worth retrying, with its reason.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -29,7 +36,7 @@ pub struct Transient(pub String);
 
 /// A job has failed since its nodes keep meeting a bug.
 #[derive(Debug, thiserror::Error)]
-#[error("nodes have panicked again and again, so thresh has a bug; please report the messages above")]
+#[error("{PANICS_RECUR}")]
 pub struct Panicked;
 
 /// Ends the process with this error.
@@ -52,8 +59,17 @@ pub fn on_any_panic() {
             with(&Transient(NO_MORE_THREADS.to_owned()).into());
         }
         report(panic);
+        // This thread never goes on, and may hold any lock.
+        let (done, is_done) = mpsc::channel();
+        let _ = std::thread::Builder::new().spawn(move || done.send(AFTER_PANIC.get().map(|work| work())));
+        let _ = is_done.recv_timeout(TIME_AFTER_PANIC);
         std::process::exit(PANICKED);
     }));
+}
+
+/// Has a thread of its own do this before a panic ends the process. Only the first call counts.
+pub fn after_panic(work: impl Fn() + Send + Sync + 'static) {
+    AFTER_PANIC.get_or_init(|| Box::new(work));
 }
 
 /// Gives the exit code for a command that has failed.

@@ -166,3 +166,35 @@ fn parts_are_whole_though_any_host_is_lost_after_the_end() {
         SAMPLE.check(job.setup.assembly, |name| from_parts(&job, name, lost));
     }
 }
+
+/// Has a node panic where it is held, and waits for its end.
+fn make_panic(job: &mut Job, node: usize) {
+    job.change(|script| _ = script.panicking.insert(node));
+    assert_eq!(eventually("it ends", || job.node(node).exit()).code(), Some(101));
+    job.kill([node]);
+}
+
+#[test]
+fn one_panic_costs_only_its_node() {
+    let mut job = Setup::nodes(4).start();
+    let victim = job.followers()[0];
+    job.run_until([victim], Spot::COUNT);
+    make_panic(&mut job, victim);
+    job.survives_losing(&[victim]);
+}
+
+/// The leader goes first, so no leader has seen both.
+#[test]
+fn a_panic_that_recurs_ends_the_job_with_101() {
+    let mut job = Setup::nodes(5).start();
+    let (first, second) = (job.leader(), job.followers()[0]);
+    let epoch = job.run_until([first], Spot::COUNT);
+    job.all().filter(|&node| node != first).for_each(|node| job.hold(node, Spot::START.after_epoch(epoch)));
+    make_panic(&mut job, first);
+    job.await_hold(second);
+    make_panic(&mut job, second);
+    for node in job.running() {
+        job.node(node).exits_saying(101, &["thresh has a bug"]);
+    }
+    assert!(!job.has_published());
+}

@@ -22,7 +22,7 @@ use thresh_report::Fault;
 use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
-use crate::protocol::job_state::{Outcome, STOPPED, Stop};
+use crate::protocol::job_state::{Outcome, PANICS_RECUR, STOPPED, Stop};
 use crate::protocol::messages::{LATELY, Reach, Report, State};
 use crate::protocol::status::Pause;
 use crate::source::list_numbers;
@@ -227,6 +227,8 @@ impl Deadline {
             State::Reached(outcome) => Some(outcome.clone()),
             _ => None,
         });
+        let do_panics_recur = roster.followers.values().any(|it| it.report.knows_of_panics);
+        let reached = reached.or_else(|| do_panics_recur.then(|| Outcome::Failed(PANICS_RECUR.to_owned())));
         // It is no use to try again with a file that has changed, unless the job may take it for mended.
         let is_final = roster.reports().any(|(_, it)| it.has_met_damage) && !roster.manifest().has_stream();
         // Nor is it to wait again for peers that have seen the job through, and are now refused for the sake of its result.

@@ -156,6 +156,8 @@ pub struct Script {
     pub holds: BTreeMap<usize, Spot>,
     /// Whether those seem to compute meanwhile. If not, they are left out as sick once the others have waited for a few seconds.
     pub are_holds_work: bool,
+    /// Nodes that panic where they would be held.
+    pub panicking: BTreeSet<usize>,
     /// Nodes that take a second over each step.
     pub slow: BTreeSet<usize>,
     /// Nothing gets from the first node to the second.

@@ -104,6 +104,7 @@ fn hold(at: Spot) {
         RIG.record(Event::Held(at));
         let mut last = Instant::now();
         while is_held() {
+            assert!(!RIG.script().panicking.contains(&RIG.node), "the script has this node panic");
             sleep(POLL);
             *FEIGNED_WORK.lock() +=
                 std::mem::replace(&mut last, Instant::now()).elapsed() * RIG.script().are_holds_work.into();
