@@ -37,7 +37,7 @@ MEGABASES SEED` in an entry is that generator.
 | Reads as they are delivered | [Text](reads-as-delivered.md), [BAM and CRAM](bam-and-cram.md), [libraries](libraries.md) |
 | Errors and figures | [Both strands](strands.md), [checking the early guess](early-guess.md), [uneven subgenomes](uneven-subgenomes.md), [a second genome](two-genomes.md), [measuring afterwards](measuring-afterwards.md), [evaluating by one test](evaluating-by-one-test.md) |
 | Panels | [Saved tables and their matrix](saved-tables.md), [a panel in one command](panel-workflow.md), [checking only the blocks that a lookup reads](sums-of-blocks.md) |
-| Resuming | [One record for each job](one-record.md), [an independent check of it](audit-of-the-record.md), [upgrading](upgrading.md), [Slurm as it is used](slurm-as-it-is-used.md), [its time limit](time-limit.md) |
+| Resuming | [One record for each job](one-record.md), [an independent check of it](audit-of-the-record.md), [upgrading](upgrading.md), [Slurm as it is used](slurm-as-it-is-used.md), [its time limit](time-limit.md), [a stop that only copies](copies-at-the-time-limit.md) |
 | The table | [Partitioning by junction](partitioning.md), [its kernels](table-kernels.md), [those against two crates](kernels-against-crates.md), [fewer super-k-mers](sparser-minimizers.md), [hot k-mers](hot-kmers.md), [error k-mers](error-kmers.md) |
 | Thin samples in little memory | [Counting and compacting in stretches](counting-in-stretches.md), [what spilling costs, and a heap of pages](heap-of-pages.md), [where such a job waits, and `query`](waiting-for-the-disk.md), [the bytes to and from the disk](bytes-on-the-disk.md), [an accession on one host](an-accession-on-one-host.md) |
 | The graph | [Joining](joining.md), [ids, links and the filter](unitig-graph.md), [setting aside, and cleaning by the one test](setting-aside.md), [the first cleaning rules](cleaning.md), [cleaning on the cluster](distributed-cleaning.md), [its steps, and those of spelling and publishing](steps-of-the-graph.md), [fewer steps](fewer-steps.md), [the series of k](series-of-k.md), [choosing it from a sample](kmer-sample.md), [going beyond unitigs](beyond-unitigs.md) |

@@ -5,6 +5,8 @@ A new submission then began afresh in silence.
 
 ## Where the state goes
 
+The move of this section has been [replaced by copies](copies-at-the-time-limit.md). It is last in `714e4fe5`.
+
 | Option | Verdict |
 |---|---|
 | Keep the state of every job in `OUT/state` | Every job would write two copies of its reads and three of each checkpoint to the file server, for a case that most never meet |

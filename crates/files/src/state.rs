@@ -3,8 +3,9 @@
 //!
 //! A mark is a file whose name says all. So it is made in one step, and cannot be found half written.
 
+use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -36,6 +37,8 @@ const DELETED_FIRST: [&str; 2] = [MANIFESTS, "batches-"];
 /// Files of this size are deleted side by side.
 const LARGE_BYTES: u64 = 16 << 20;
 const MANIFESTS: &str = "manifest-";
+/// A copy is synced piece by piece, so that a slow disk can be told from one that hangs.
+const PIECE_BYTES: u64 = 64 << 20;
 
 /// Says whose a folder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -236,13 +239,38 @@ impl MarkedFolder {
     /// Moves a node's batches and checkpoints to another node's folder, but for those whose names are taken there.
     pub fn hand_work_to(&self, other: &Self) -> io::Result<()> {
         let (from, to) = (&self.find_marked()?.folder, &other.find_marked()?.folder);
-        for name in
-            from.own_names(|name| [BATCHES, CHECKPOINTS, DROPPED].iter().any(|pattern| name::fits(name, pattern)))?
-        {
+        for name in from.own_names(is_work)? {
             if !to.has(&name)? {
                 destructive::rename((from, &name), (to, &name))?;
             }
         }
+        to.sync()
+    }
+
+    /// The sizes of the files that [`Self::hand_work_to`] would move. A folder that is absent has none.
+    pub fn work(&self) -> io::Result<BTreeMap<String, u64>> {
+        let folder = match self.find() {
+            Err(error) if is_gone(&error) => return Ok(BTreeMap::new()),
+            found => found?.folder,
+        };
+        let size = |name: String| Some(folder.own_file(&name).transpose()?.map(|it| (name, it.len())));
+        folder.list()?.into_iter().filter(|name| is_work(name)).filter_map(size).collect()
+    }
+
+    /// Copies a file to another node's folder, where it gets its name once it is whole and synced. It calls `advance` as it does.
+    pub fn copy_file_to(&self, name: &str, other: &Self, advance: &dyn Fn()) -> io::Result<()> {
+        let original = self.find_marked()?.folder.open(name, File::options().read(true), REMEDY)?;
+        let (to, draft) =
+            (&other.find_marked()?.folder, name::checked(DRAFT_PREFIX, [0, 0, crate::unique_number()], name));
+        let mut copy = to.create(&draft, PRIVATE, b"")?;
+        let mut fill = || {
+            while io::copy(&mut (&original).take(PIECE_BYTES), &mut copy)? > 0 {
+                copy.sync_data()?;
+                advance();
+            }
+            destructive::rename((to, &draft), (to, name))
+        };
+        fill().inspect_err(|_| drop(destructive::remove_file(to, &draft)))?;
         to.sync()
     }
 
@@ -301,6 +329,11 @@ impl MarkedFolder {
     /// Deletes the files whose names `is_ours` accepts, so that no power cut brings them back. The folder stays.
     pub fn remove_files(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
         remove_in_order(&self.find_marked()?.folder, is_ours)
+    }
+
+    /// The same, and the drafts that killed processes have left. Nobody may be writing here.
+    pub fn remove_files_and_drafts(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
+        self.remove_files(|name| is_draft(name) || is_ours(name))
     }
 
     fn find(&self) -> io::Result<Found> {
@@ -432,6 +465,11 @@ impl NodeFiles {
     fn keep_open(&self) -> io::Result<RwLockReadGuard<'_, bool>> {
         Some(self.is_closed.read()).filter(|it| !**it).ok_or_else(|| io::Error::other("the node has ended"))
     }
+}
+
+/// Whether a file of this name holds batches or a checkpoint, or says which batches are void.
+fn is_work(name: &str) -> bool {
+    [BATCHES, CHECKPOINTS, DROPPED].iter().any(|pattern| name::fits(name, pattern))
 }
 
 fn remove_in_order(folder: &Folder, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {

@@ -25,8 +25,16 @@ pub struct Step {
 impl Step {
     /// Gives `None` in a batch script, in an interactive shell, and in a step of one task. Those run a local job.
     pub fn current() -> Option<Self> {
+        Self::of_any_size().filter(|it| it.tasks > 1)
+    }
+
+    pub fn of_one_task() -> Option<Self> {
+        Self::of_any_size().filter(|it| it.tasks == 1)
+    }
+
+    fn of_any_size() -> Option<Self> {
         let number = allocation::step()?;
-        let tasks = variable("SLURM_STEP_NUM_TASKS").filter(|&tasks| tasks > 1 && !is_typed_into_a_shell())?;
+        let tasks = variable("SLURM_STEP_NUM_TASKS").filter(|_| !is_typed_into_a_shell())?;
         let tasks_here = tasks_on(&variable::<String>("SLURM_STEP_TASKS_PER_NODE")?, variable("SLURM_NODEID")?)?;
         let share_of_cores = allocation::cores().map_or(1, |cores| (cores / tasks_here).max(1));
         Some(Self {

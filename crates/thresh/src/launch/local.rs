@@ -19,7 +19,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Client, Config, Node, Outcome, Success};
+use thresh_cluster::{Client, Config, Node, Outcome};
 use thresh_files::{Access, Audience, FirstNames};
 use thresh_reads::url;
 use thresh_transport::{Endpoint, PortReservation, Secret};
@@ -29,18 +29,21 @@ use tracing::Level;
 
 use super::node;
 use super::node::PlatformHook;
+use super::own_result::OwnResult;
+use super::time_limit::TimeLimit;
 use crate::args::Job;
 use crate::client::progress;
 use crate::host::machine;
 use crate::output::end;
 use crate::process::exit::{PANICKED, Panicked, TRY_AGAIN, Transient};
-use crate::process::memory;
+use crate::process::{memory, termination};
 use crate::record::{
-    Claims, Cleanup, Found, Identity, Launcher, Milestone, NodeDisk, Placement, Scope, Survey, upgrade,
+    Attempt, Claims, Cleanup, Copies, Found, Identity, Launcher, Milestone, NodeDisk, Placement, Scope, Strangers,
+    Survey, upgrade,
 };
 use crate::sizing::resources::Resources;
 use crate::state::lock::TIME_FOR_ORPHANS;
-use crate::state::{LAUNCH, PEERS, StateDir, read_json, unless_hung};
+use crate::state::{LAUNCH, PEERS, STATE, StateDir, read_json, unless_hung};
 use crate::{output, setup};
 
 const ALL_NODES: Scope = Scope::AtMost(usize::MAX);
@@ -124,8 +127,12 @@ fn finish_cleanup(job: &Job) -> Result<bool> {
     let has_pipe = job.assembly.paths()?.iter().any(|path| !thresh_reads::is_regular_file(path));
     let is_done =
         !job.assembly.force && (job.cluster.use_saved_pipes || !has_pipe) && output::check_result(job).is_ok();
-    let outcome = Outcome::Published(Success { place: job.assembly.out.display().to_string(), ..Success::default() });
+    let outcome = OwnResult::new(job).success();
     cleanup.run(&state, &outcome, None);
+    if let Some(home) = StateDir::existing(&job.assembly.out.join(STATE)) {
+        cleanup.of_copies_in(&home).inspect(|it| it.run(&home, &outcome, None));
+        home.remove_if_unused();
+    }
     drop(lock);
     state.remove_if_unused();
     if is_done { end::into_result(job, outcome).map(|()| true) } else { Ok(false) }
@@ -157,6 +164,10 @@ fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<
     memory::prepare_children(&config);
 
     attempt.begin(state, 0)?;
+    let (all_nodes, result) = (Vec::from_iter(0..nodes), OwnResult::new(job));
+    let copies = fetch_copies(job, &attempt, state, nodes)?;
+    let time_limit = TimeLimit::new(job, &attempt, &copies, &all_nodes, true);
+    let strangers = Strangers::find(job, &attempt.placement.identity, attempt.placement.id);
     let (cleanup, pipes, placement) = (attempt.cleanup(), attempt.pipes, attempt.placement);
     let threads = resources.threads_of_nodes(config.threads);
     let launch = Launch {
@@ -170,6 +181,7 @@ fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<
     };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
     let _listing_lock = state.write_peers(&launch.config, &peers, 0)?;
+    termination::expect_time_limit();
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)));
     // The request that has ended the job may not have been answered yet.
@@ -179,8 +191,28 @@ fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<
     }
     let panics = children.panics;
     drop(children);
-    let result = outcome.inspect(|it| cleanup.run(state, it, None)).and_then(|outcome| end::into_result(job, outcome));
+    let outcome = outcome.map(|it| time_limit.stop(&it, &result).unwrap_or(it));
+    if let Ok(outcome) = &outcome {
+        cleanup.run(state, outcome, None);
+        copies.finish(&all_nodes, &cleanup, outcome, None);
+        strangers.finish(&cleanup, outcome);
+    }
+    let result = outcome.and_then(|outcome| end::into_result(job, outcome));
     result.map_err(|error| if panics > 1 && error.is::<Transient>() { error.context(Panicked) } else { error })
+}
+
+/// Gives the nodes what a stop for a time limit has saved in OUT.
+fn fetch_copies(job: &Job, attempt: &Attempt, state: &StateDir, nodes: usize) -> Result<Copies> {
+    // The state folder of another OUT lasts as long as this one's would.
+    let around = state.path().parent().filter(|_| state.path().ends_with(STATE));
+    let out = around.filter(|it| thresh_files::out::held(it).is_ok_and(|it| it.is_some())).unwrap_or(&job.assembly.out);
+    let copies = Copies::find(job, attempt, (state, out.join(STATE)), nodes);
+    copies.replace_others(&attempt.cleanup());
+    (0..nodes)
+        .into_par_iter()
+        .filter(|_| copies.are_any())
+        .try_for_each(|node| state.lock_node(node, TIME_FOR_ORPHANS).and_then(|_lock| copies.fetch(node)))?;
+    Ok(copies)
 }
 
 /// Runs one of the nodes that [`run`] has started.
@@ -325,7 +357,13 @@ impl Children {
                 }
             }
         };
-        tokio::select! { biased; outcome = outcome => Ok(outcome?), failure = restarts => failure, never = progress => match never {} }
+        tokio::select! {
+            biased;
+            outcome = outcome => Ok(outcome?),
+            () = termination::await_time_limit() => Ok(Outcome::Failed("its time is up".to_owned())),
+            failure = restarts => failure,
+            never = progress => match never {},
+        }
     }
 
     fn await_exits(&mut self, limit: Duration) {

@@ -96,7 +96,7 @@ pub fn give_up(job: &Job, is_meant: impl Fn(&Value) -> bool, own: Option<u64>) -
 }
 
 /// The step of `srun` whose tasks run this job together, if there is one.
-fn step_of(job: &Job) -> Option<String> {
+pub fn step_of(job: &Job) -> Option<String> {
     Step::current().filter(|_| job.cluster.peers.is_none() && job.cluster.nodes.is_none()).map(|it| it.name())
 }
 

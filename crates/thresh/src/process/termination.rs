@@ -63,7 +63,7 @@ impl Drop for Postponement {
     }
 }
 
-/// A pipe that never shows its end if the process has got such a signal, or does within a moment. The program that feeds it has
+/// A pipe that never shows its end if the process has got such a signal or SIGUSR1, or does within a moment. The program that feeds it has
 /// then most likely got that too, so the end of the pipe says nothing about the end of its reads.
 pub struct WatchedPipe<R> {
     reader: R,
@@ -82,7 +82,7 @@ impl<R: BufRead> BufRead for WatchedPipe<R> {
         let is_end = bytes.as_ref().map_or_else(|error| error.kind() == io::ErrorKind::BrokenPipe, |it| it.is_empty());
         if is_end && !std::mem::replace(&mut self.has_ended, true) {
             std::thread::sleep(POLL);
-            while pending().is_some() {
+            while pending().is_some() || is_time_up() {
                 std::thread::park();
             }
         }

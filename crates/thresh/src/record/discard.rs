@@ -14,6 +14,7 @@ use thresh_cluster::{Declared, Keeping, Outcome, SourceKind};
 use thresh_files::Lock;
 use thresh_reads::{Input, Stamp};
 
+use super::found::copies_in;
 use super::{Found, Identity, Launcher, Milestone, Record};
 use crate::output::end::End;
 use crate::state::lock::TIME_FOR_ORPHANS;
@@ -62,6 +63,14 @@ impl Cleanup {
             let _ = self.replace_others(state, node);
         }
         state.remove_if_unused();
+    }
+
+    /// Does the same for a job in the command's own OUT that began with another launcher, or under another path of that OUT.
+    pub fn give_up_stranger(&self, home: &StateDir, job: &Found) {
+        let identity = Identity { launcher: job.record.launcher.clone(), ..self.identity.clone() };
+        let cleanup = Self { identity, id: None, earlier: Some([job.id].into()), ..self.clone() };
+        cleanup.tidy_home(home, None);
+        cleanup.give_up_all_in(home);
     }
 
     /// Does the same in the home of a job of `srun`, and applies the job's `outcome` to its own record there. Other tasks
@@ -138,9 +147,22 @@ impl Cleanup {
         }
     }
 
-    /// Removes a node's folder, all of whose work has been copied to another and synced. The caller holds the node's lock.
-    pub fn remove_original(&self, folder: &NodeDir) -> Result<()> {
-        folder.remove()
+    /// Removes a folder that no node is to work in, if it `is_copied` whole to another. Gives whether it has done so.
+    pub fn remove_if(&self, state: &StateDir, folder: &NodeDir, is_copied: impl FnOnce() -> bool) -> bool {
+        self.lock_task(state, folder).is_ok_and(|_lock| is_copied() && folder.remove().is_ok())
+    }
+
+    /// The same for only those jobs that have copies in `home`, if any have. Jobs that work there are none of the command's.
+    pub fn of_copies_in(&self, home: &StateDir) -> Option<Self> {
+        let mut ids = BTreeSet::from_iter(copies_in(home, &self.identity, None).map(|it| it[0].id));
+        ids.retain(|&id| Some(id) == self.id || self.earlier.as_ref().is_none_or(|it| it.contains(&id)));
+        // The only copy that is left may have been cut short before it had a record.
+        let mut own = home.folders().unwrap_or_default();
+        own.retain(|it| Some(it.id) == self.id && it.node.is_some());
+        let is_bare = |it: &NodeDir| matches!(it.record(), Ok(None)) && it.work().is_ok_and(|it| it.is_empty());
+        ids.extend(self.id.filter(|_| !own.is_empty() && own.iter().all(is_bare)));
+        let id = self.id.filter(|it| ids.contains(it));
+        (!ids.is_empty()).then(|| Self { id, earlier: Some(ids), ..self.clone() })
     }
 
     fn tidy(&self, folder: &NodeDir, job: Option<u64>, outcome: &Outcome, end: Option<&End>) -> Result<()> {
@@ -267,6 +289,11 @@ pub fn empty_into(folder: &NodeDir, other: &NodeDir, job_id: u64) -> Result<()> 
     }
     other.learn_from(&folder.manifests()?, job_id)?;
     folder.remove()
+}
+
+/// Removes some files of work from a copy, and what a cut has left there. The caller holds its lock.
+pub(super) fn tidy_copy(copy: &NodeDir, is_needless: impl Fn(&str) -> bool) -> Result<()> {
+    copy.remove_work(is_needless)
 }
 
 fn takes_over(later: &Record, end: &Record) -> bool {

@@ -18,7 +18,9 @@ pub struct Found {
     pub path: PathBuf,
     pub record: Record,
     pub folders: Vec<NodeDir>,
-    /// The sound manifests in those.
+    /// The [copies](super::Copies) of its folders that lie elsewhere.
+    pub copies: Vec<NodeDir>,
+    /// The sound manifests in both.
     pub manifests: Vec<SavedJob>,
     pub has_batches: bool,
     /// Under `srun`, the disks that have taken part in it. It is `None` if its home does not know it.
@@ -36,7 +38,7 @@ pub enum Scope {
 }
 
 impl Found {
-    /// Gives the jobs in `state`, and those that other launchers have recorded in the OUTs which the command names.
+    /// Gives the jobs in `state`, and those that have a record or copies in the OUTs which the command names.
     pub fn all(job: &Job, identity: &Identity, state: Option<&StateDir>, scope: Scope) -> Result<Vec<Self>> {
         let (mut jobs, own_home) = (BTreeMap::<u64, Self>::new(), job.assembly.out.join(STATE));
         let mut add = |folder: NodeDir, is_at_home: bool| {
@@ -65,12 +67,15 @@ impl Found {
             }
         }
         // The assemblies may be anybody's, and so may a home that a folder names.
-        let homes = job.task.evaluated().iter().filter_map(|path| StateDir::existing(&path.parent()?.join(STATE)));
-        let beside = homes.flat_map(|home| home.folders().unwrap_or_default()).filter(|it| it.node.is_none());
+        let beside =
+            homes_beside(job).flat_map(|home| home.folders().unwrap_or_default()).filter(|it| it.node.is_none());
         beside.for_each(|folder| drop(add(folder, false)));
         for found in jobs.values_mut().filter(|it| it.disks.is_none() && identity.concerns(&it.record)) {
             let home = found.record.launcher.home().and_then(|home| Self::in_home(Path::new(home), found.id, identity));
             home.into_iter().for_each(|copy| found.merge(copy));
+        }
+        if let Scope::AtMost(most) = scope {
+            Self::add_copies(&mut jobs, job, identity, state, most)?;
         }
         for found in jobs.values_mut().filter(|it| it.has_lost_hosts_in(&job.assembly.out)) {
             (found.disks, found.is_at_home) = (Some(BTreeSet::new()), true);
@@ -78,23 +83,54 @@ impl Found {
         Ok(jobs.into_values().collect())
     }
 
+    /// Those in another OUT count only for a job that has folders in `state`, or whose reads the command cannot do without. It would
+    /// otherwise use up kept reads that it has not been given.
+    fn add_copies(
+        jobs: &mut BTreeMap<u64, Self>,
+        job: &Job,
+        identity: &Identity,
+        state: Option<&StateDir>,
+        most: usize,
+    ) -> Result<()> {
+        let lacks_files = || job.assembly.paths().is_ok_and(|all| all.iter().any(|it| crate::inputs::is_gone(it)));
+        let (homes, own_home) = (homes(job, jobs.values().map(|it| &it.record)), job.assembly.out.join(STATE));
+        for (home, copies) in homes.iter().flat_map(|home| copies_in(home, identity, state).map(move |it| (home, it))) {
+            let is_own = home.path().canonicalize().ok() == own_home.canonicalize().ok();
+            let read = copies.iter().take(most).map(|it| Self::read(it, identity)).filter(|it| is_own || it.is_ok());
+            let mut read = read.collect::<Result<Vec<_>>>()?.into_iter().flatten();
+            let Some(mut found) = read.next() else { continue };
+            read.for_each(|it| found.merge(it));
+            (found.folders, found.copies) = (Vec::new(), copies);
+            let has_folders = jobs.get(&found.id).is_some_and(|it| !it.folders.is_empty());
+            if is_own
+                || has_folders
+                || found.record.names == identity.names && (job.cluster.use_saved_pipes || lacks_files())
+            {
+                match jobs.get_mut(&found.id) {
+                    Some(known) => known.merge(found),
+                    None => drop(jobs.insert(found.id, found)),
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether it is an unfinished or kept job of `srun` that has most of its folders in this OUT, and no list of hosts there. A
     /// cleaner has then deleted that, since the user who abandons a job removes its folders too.
     fn has_lost_hosts_in(&self, out: &Path) -> bool {
-        let Self { record, manifests, folders, .. } = self;
-        let is_in_out = || {
-            self.path
-                .parent()?
+        let Self { record, manifests, folders, copies, .. } = self;
+        let is_in_out = |folder: &NodeDir| {
+            out.join(STATE)
                 .canonicalize()
-                .ok()
-                .filter(|it| out.join(STATE).canonicalize().is_ok_and(|home| home == *it))
+                .is_ok_and(|home| folder.state_path().canonicalize().is_ok_and(|it| it == home))
         };
         let has_published = |result| manifests.iter().any(|it| it.has_closings_of(result));
         self.disks.is_none()
             && record.launcher.home().is_some()
             && !(record.is_replaced || self.is_spent() || manifests.is_empty())
-            && self.nodes().is_some_and(|nodes| 2 * folders.len() > nodes)
-            && is_in_out().is_some()
+            && self
+                .nodes()
+                .is_some_and(|nodes| 2 * folders.iter().chain(copies).filter(|it| is_in_out(it)).count() > nodes)
             && (record.milestone == Milestone::Kept
                 || thresh_files::out::held(out).is_ok_and(|it| !it.is_some_and(has_published)))
     }
@@ -138,6 +174,7 @@ impl Found {
             path: folder.job_folder().0,
             record,
             folders: Vec::from_iter(folder.node.map(|_| folder.clone())),
+            copies: Vec::new(),
             manifests: Vec::from_iter(manifest),
             has_batches: names.iter().any(|name| name.starts_with(NodeDir::BATCHES)),
             disks: Some(BTreeSet::from_iter(disks)).filter(|it| !it.is_empty()),
@@ -155,9 +192,9 @@ impl Found {
             std::mem::swap(&mut self.record, &mut other.record);
         }
         self.record.command = self.record.command.or(in_home);
-        self.record.has_moved_to_out |= other.record.has_moved_to_out;
         self.record.checksums.append(&mut other.record.checksums);
         self.folders.append(&mut other.folders);
+        self.copies.append(&mut other.copies);
         self.manifests.append(&mut other.manifests);
         self.disks = self.disks.take().or(other.disks);
         self.last_team = other.last_team.max(std::mem::take(&mut self.last_team));
@@ -215,6 +252,47 @@ impl Found {
     pub fn is_spent(&self) -> bool {
         self.record.milestone == Milestone::Spent
     }
+}
+
+/// The state folders beside the assemblies that the command names.
+fn homes_beside(job: &Job) -> impl Iterator<Item = StateDir> {
+    job.task.evaluated().iter().filter_map(|path| StateDir::existing(&path.parent()?.join(STATE)))
+}
+
+/// All places in which the jobs with these records may have copies: the command's OUT, those of its assemblies, and their homes.
+fn homes<'a>(job: &Job, records: impl Iterator<Item = &'a Record>) -> Vec<StateDir> {
+    let named = BTreeSet::from_iter(records.filter_map(|it| it.launcher.home().map(PathBuf::from)));
+    let paths = [job.assembly.out.join(STATE)].into_iter().chain(named);
+    let (all, mut seen) = (paths.filter_map(|it| StateDir::existing(&it)).chain(homes_beside(job)), BTreeSet::new());
+    all.filter(|it| it.path().canonicalize().is_ok_and(|it| seen.insert(it))).collect()
+}
+
+/// Gives the folders of each job with the command's name and launcher that has copies in `home`, unless that is its `state` folder.
+pub(super) fn copies_in(
+    home: &StateDir,
+    identity: &Identity,
+    state: Option<&StateDir>,
+) -> impl Iterator<Item = Vec<NodeDir>> + use<> {
+    let mut folders = home.folders().unwrap_or_default();
+    folders.retain(|it| it.node.is_some());
+    let is_copy = |it: &NodeDir| {
+        it.mark().is_ok_and(|it| it == Some(identity.mark()))
+            && it.record().is_ok_and(|it| it.is_some_and(|it| it.is_copy))
+    };
+    let jobs = folders.chunk_by(|a, b| a.id == b.id);
+    let jobs = jobs.filter(|all| state.is_none_or(|it| !it.contains(&all[0])) && all.iter().any(is_copy));
+    Vec::from_iter(jobs.map(<[NodeDir]>::to_vec)).into_iter()
+}
+
+/// All copies of the job with this id and record.
+pub(super) fn copies_of(
+    job: &Job,
+    identity: &Identity,
+    (id, record): (u64, &Record),
+    state: &StateDir,
+) -> Vec<NodeDir> {
+    let all = homes(job, [record].into_iter()).into_iter().flat_map(|home| copies_in(&home, identity, Some(state)));
+    all.flatten().filter(|it| it.id == id).collect()
 }
 
 /// See [`thresh_cluster::Config::jobs_beside`]. The other nodes may be making or deleting their folders, so one that cannot

@@ -122,7 +122,7 @@ impl Identity {
             first_results: None,
             first_links: None,
             slurm_job: None,
-            has_moved_to_out: false,
+            is_copy: false,
         }
     }
 }

@@ -64,6 +64,11 @@ impl LastTeam {
         let is_as_new = epoch >= Some(self.team.1) && self.disks.values().any(|it| it == disk);
         epoch.is_some() && (self.disks.contains_key(&folder) || is_as_new)
     }
+
+    /// The same for a copy of a folder, which may have gone on since.
+    pub fn has_copy(&self, folder: u64, epoch: Option<u64>) -> bool {
+        self.disks.contains_key(&folder) && epoch >= Some(self.team.1)
+    }
 }
 
 /// What a task needs in order to note its node's teams.

@@ -12,11 +12,14 @@
 //! | `decide` | Turns those into resume, begin or refuse. It does no I/O |
 //! | `attempt` | Carries that out, for any launcher |
 //! | `disk` | Keeps the record of a running node up to date, and a backup of what it saves |
+//! | `copies` | Saves copies of the folders in OUT at a time limit, and fetches them |
 //! | `last_team` | Notes in OUT which folders of a job of `srun` are the latest |
 //! | `discard` | Deletes the folders that are of no more use |
+//! | `strangers` | Gives up the jobs in the same OUT that another launcher has begun |
 //! | `upgrade` | Gives the folders of the first release their records |
 
 mod attempt;
+mod copies;
 mod decide;
 mod discard;
 mod disk;
@@ -24,12 +27,15 @@ mod found;
 mod identity;
 mod last_team;
 mod results;
+mod strangers;
 pub mod upgrade;
 
 pub use self::attempt::{Attempt, Claims, Refusal, Survey};
+pub use self::copies::Copies;
 pub use self::discard::{Cleanup, empty_into};
 pub use self::disk::{Backup, NodeDisk, Placement, warn_of_no_backup};
 pub use self::found::{Found, Scope, jobs_beside};
 pub use self::identity::Identity;
 pub use self::last_team::{LastTeam, Membership};
+pub use self::strangers::Strangers;
 pub use crate::state::record::{FORMAT, Launcher, Milestone, Record};

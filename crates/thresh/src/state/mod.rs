@@ -6,6 +6,7 @@
 //! launch.json      what `assemble` gave the nodes that it started
 //! rendezvous-*/    where the tasks of `srun` find each other
 //! job-ID/node-N/   one node's saved batches and checkpoints, its `pid`, and its copy of the job's record
+//!                  In `OUT/state` it may be a copy, which a stop for the time limit has saved
 //! job-ID/hosts/    in `OUT/state` under `srun`: the record, and files that name its disks and its last team
 //! .thresh-*        locks, and marks that say which of these thresh has made
 //! ```
@@ -19,12 +20,13 @@ pub mod meetings;
 pub mod record;
 pub mod sick_disk;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
@@ -50,8 +52,8 @@ const JOB_PREFIX: &str = "job-";
 const NODE_PREFIX: &str = "node-";
 const HOSTS: &str = "hosts";
 
-/// Two copies of a file's batches are smaller than this many times the file, unless it is compressed unusually well.
-const MOST_GROWTH: u64 = 8;
+/// A file's batches are smaller than this many times the file, unless it is compressed unusually well.
+const MOST_GROWTH: u64 = 4;
 
 /// A client holds the lock of the list of peers only for a moment, even on a crowded machine.
 const TIME_FOR_CLIENTS: Duration = Duration::from_secs(30);
@@ -133,6 +135,16 @@ impl StateDir {
 
     pub fn contains(&self, folder: &NodeDir) -> bool {
         self.job_folder(folder.id).0.canonicalize().ok() == folder.job_folder().0.canonicalize().ok()
+    }
+
+    /// Whether it is the folder at this path, or lies in that. Two mounts of one folder need have neither a path nor an inode in
+    /// common, so it looks there for a file that it has just made here.
+    pub fn is_within(&self, other: &Path) -> bool {
+        let Ok(real) = other.canonicalize() else { return false };
+        let subject = format!("probe-{:x}", thresh_files::unique_number());
+        let is_seen = |_: Lock| Lock::path(other, &subject).exists();
+        self.path().canonicalize().is_ok_and(|it| it.starts_with(real))
+            || lock::acquire(self.path(), &subject, Access::Exclusive, Duration::ZERO).is_ok_and(is_seen)
     }
 
     fn job_ids(&self) -> Result<Vec<u64>> {
@@ -222,7 +234,7 @@ impl StateDir {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        rustix::fs::statvfs(self.path()).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
+        free_bytes(self.path())
     }
 
     /// See [`thresh_cluster::DiskRoom::filesystem`]. A folder with a quota of its own shows that as the filesystem's size.
@@ -233,26 +245,16 @@ impl StateDir {
 
     /// Refuses a new job if the `copies` of the batches on the nodes `here`, out of `nodes` that share the inputs, cannot fit.
     pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize, copies: u8) -> Result<()> {
-        let files = inputs.iter().filter_map(|input| match input.kind {
-            SourceKind::File(facts) => Some((input, facts.size)),
-            _ => None,
-        });
-        let files: Vec<_> = files.collect();
-        let share = |bytes: u64| bytes / nodes as u64 * here as u64;
+        let share = |bytes: u64| bytes * nodes.min(copies.into()) as u64 / nodes as u64 * here as u64;
         let free = self.free_bytes();
-        if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || self.has_job()? {
-            return Ok(());
-        }
-        let saved = files.par_iter().map(|(input, _)| saved_bytes_of(input)).sum::<Result<u64>>()?;
-        let needed = share(saved * nodes.min(copies.into()) as u64);
-        ensure!(
-            needed <= free,
+        let lack = if matches!(self.has_job(), Ok(true)) { None } else { lack_of_room(inputs, free, share)? };
+        let Some(needed) = lack else { return Ok(()) };
+        bail!(
             "the saved reads need about {} in {}, but {} is free; make room, or choose another --state-dir",
             ByteSize(needed),
             self.path().display(),
             ByteSize(free)
-        );
-        Ok(())
+        )
     }
 
     /// Whether a job may have more here than the record of its end.
@@ -282,6 +284,24 @@ impl StateDir {
             let _ = self.0.remove(&[SECRET, PEERS, LAUNCH], lock);
         }
     }
+}
+
+pub fn free_bytes(folder: &Path) -> u64 {
+    rustix::fs::statvfs(folder).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
+}
+
+/// Gives the room that is `needed` for one copy of the batches of these inputs, if that is more than is `free`. It reads samples of
+/// the files only if their sizes leave a doubt.
+pub fn lack_of_room(inputs: &[Declared], free: u64, needed: impl Fn(u64) -> u64) -> Result<Option<u64>> {
+    let files = Vec::from_iter(inputs.iter().filter_map(|input| match input.kind {
+        SourceKind::File(facts) => Some((input, facts.size)),
+        _ => None,
+    }));
+    if needed(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH {
+        return Ok(None);
+    }
+    let saved = files.par_iter().map(|(input, _)| saved_bytes_of(input)).sum::<Result<u64>>()?;
+    Ok(Some(needed(saved)).filter(|&it| it > free))
 }
 
 fn names_in(folder: &Path) -> io::Result<Vec<String>> {
@@ -314,6 +334,8 @@ pub struct NodeDir {
 impl NodeDir {
     /// How the names of the files of saved batches begin.
     pub const BATCHES: &str = "batches-";
+    /// The same for checkpoints.
+    pub const CHECKPOINT: &str = "checkpoint-";
     /// How the names begin that stand for the disks of a job of `srun`.
     pub const DISK: &str = "disk@";
     /// The same for the members of its [last team](crate::record::LastTeam).
@@ -325,6 +347,11 @@ impl NodeDir {
 
     pub fn job_folder(&self) -> JobFolder {
         JobFolder(self.path().parent().expect("it is in its job's folder").to_owned())
+    }
+
+    /// That of the state folder which it is in.
+    pub fn state_path(&self) -> PathBuf {
+        self.job_folder().0.parent().expect("that is in a state folder").to_owned()
     }
 
     /// Gives `None` if the folder is gone or empty, or has lost its mark and holds no batches. Fails if it cannot be trusted.
@@ -432,13 +459,24 @@ impl NodeDir {
         self.folder.hand_work_to(&other.folder).map_err(|error| cannot_write(other.path(), error))
     }
 
+    /// See [`MarkedFolder::work`].
+    pub fn work(&self) -> Result<BTreeMap<String, u64>> {
+        self.folder.work().map_err(|error| cannot_read(self.path(), error))
+    }
+
+    pub fn copy_file_to(&self, name: &str, other: &Self, advance: &dyn Fn()) -> Result<()> {
+        let copied = self.folder.copy_file_to(name, &other.folder, advance);
+        copied
+            .with_context(|| format!("cannot copy {name} from {} to {}", self.path().display(), other.path().display()))
+    }
+
     /// Makes another folder this one.
     pub fn take_in(&self, other: &MarkedFolder) -> Result<()> {
         let moved = self.job_folder().create().and_then(|()| other.move_to(&self.folder));
         moved.map_err(|error| cannot_write(self.path(), error))
     }
 
-    /// Only [`crate::record::Cleanup`] may call this or the next.
+    /// Only `record::discard` may call this or the next two.
     pub fn remove(&self) -> Result<()> {
         // A job of `srun` ends with the last of its disks, so that its record is never missed while it exists.
         let disks =
@@ -447,6 +485,11 @@ impl NodeDir {
             disks.and_then(|()| self.folder.remove(|it| NodeFiles::is_ours(it) || it.starts_with(Self::MEMBER)));
         self.job_folder().remove_if_empty();
         removed.with_context(|| format!("cannot remove {}", self.path().display()))
+    }
+
+    pub fn remove_work(&self, is_chosen: impl Fn(&str) -> bool) -> Result<()> {
+        let removed = self.folder.remove_files_and_drafts(|name| NodeFiles::is_ours(name) && is_chosen(name));
+        removed.with_context(|| format!("cannot tidy {}", self.path().display()))
     }
 
     pub fn remove_all_but_record(&self) -> Result<()> {

@@ -52,9 +52,9 @@ pub struct Record {
     /// The Slurm job that ran that command. By this the example script for Slurm knows that the saved reads are its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slurm_job: Option<String>,
-    /// Whether its tasks have moved their folders to `OUT/state` at a time limit. It goes on there, whatever `--state-dir` it has.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_moved_to_out: bool,
+    /// Whether the job's folders in this `OUT/state` are [copies](crate::record::Copies), which serve it wherever it works.
+    #[serde(default, rename = "has_moved_to_out", skip_serializing_if = "std::ops::Not::not")]
+    pub is_copy: bool,
 }
 
 /// Begins the last field of a record's text, which is a checksum of all before it. Earlier releases ignore it, and write none.

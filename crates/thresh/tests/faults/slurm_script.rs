@@ -148,7 +148,8 @@ fn the_example_takes_a_job_through_three_allocations_on_other_hosts() {
         for (next, hosts) in [(Some(Spot::SPELL), "n[3-4]"), (None, "n[1-2]")] {
             reach_time_limit(&slurm);
             slurm.await_output("squeue -h -o %T", |state| state == "PENDING");
-            assert_eq!(slurm.run("find scratch -name 'batches-*'; rm time-is-up events"), "");
+            assert_eq!(slurm.run("ls out/state/job-*/node-*/batches-* | cut -d/ -f4 | uniq"), "node-0\nnode-1");
+            slurm.run("rm -r time-is-up events scratch/*/*");
             Board(&folder).change(|script| script.holds = next.map(|spot| (0, spot)).into_iter().collect());
             slurm.run(&format!("scontrol update JobId=1 ReqNodeList='{hosts}' StartTime=now+2"));
         }
@@ -211,8 +212,14 @@ fn reach_time_limit(slurm: &Slurm) {
 
 /// Whether the script has requeued its job when it has so many seconds left, and each of its attempts runs this in place of `srun`.
 fn requeues_within(seconds: u32, attempt: &str) -> bool {
+    requeues_after("", seconds, attempt)
+}
+
+/// The same, once a script has set the allocation up.
+fn requeues_after(setup: &str, seconds: u32, attempt: &str) -> bool {
     let script = format!(
-        r#"export last=$(($(date +%s) + {seconds})) THRESH_TIME_TO_STOP={seconds} SLURM_JOB_NUM_NODES=2
+        r#"{setup}
+        export last=$(($(date +%s) + {seconds})) THRESH_TIME_TO_STOP={seconds} SLURM_JOB_NUM_NODES=2
         srun() {{ [[ $* = *assemble* ]] || return 0; {attempt}; }}
         squeue() {{ [ -e raised ] && echo 0 $((last + 1000)) || echo 0 $last; }}
         scontrol() {{ [ $1 = requeue ] && (($(date +%s) < last)) && touch requeued; }}
@@ -233,6 +240,14 @@ fn the_example_is_requeued_in_time_though_srun_waits_for_a_dead_host() {
 fn the_example_is_requeued_if_only_a_later_attempt_has_finished_no_stage() {
     assert!(!requeues_within(60, "return 1"));
     assert!(requeues_within(60, "mkdir first && touch raised && return 75; rm raised; return 1"));
+}
+
+#[test]
+fn the_example_is_not_requeued_again_if_its_tasks_are_killed_before_they_have_copied_a_further_stage() {
+    let setup =
+        "export SLURM_RESTART_COUNT=1 copy=out/state/job-1/node-0; mkdir -p $copy; touch $copy/checkpoint-a-1-1";
+    assert!(!requeues_after(setup, 60, "touch $copy/checkpoint-a-2-2 $copy/batches-1-0; return 137"));
+    assert!(requeues_after(setup, 60, "touch $copy/checkpoint-b-2-2; return 137"));
 }
 
 /// The watchers end at once here, so their number may be another process's by the end of the script.

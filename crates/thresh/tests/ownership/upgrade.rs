@@ -21,6 +21,7 @@ type Release = &'static [u8];
 const FIRST: Release = include_bytes!("../../../../tests/upgrade/4f0f696.tar.zst");
 const SECOND: Release = include_bytes!("../../../../tests/upgrade/4d8eec97.tar.zst");
 const THIRD: Release = include_bytes!("../../../../tests/upgrade/a0476b4d.tar.zst");
+const FOURTH: Release = include_bytes!("../../../../tests/upgrade/714e4fe5.tar.zst");
 const OPTIONS: &str = "-k 21 --min-count 1 --min-contig-len 1";
 const JOB: &str = "assemble -k 21 --min-count 1 --min-contig-len 1 --batch-size 1K --memory 600M";
 const LOCAL: &str = "--nodes 2 -t 2 --host n0";
@@ -369,7 +370,7 @@ macro_rules! for_releases {
 }
 
 for_releases!(
-    [after_4f0f696 = FIRST, after_4d8eec97 = SECOND, after_a0476b4d = THIRD]:
+    [after_4f0f696 = FIRST, after_4d8eec97 = SECOND, after_a0476b4d = THIRD, after_714e4fe5 = FOURTH]:
     a_local_job_resumes_from_its_saved_reads_alone,
     peers_resume_and_compare_their_files_and_pipes,
     a_job_of_srun_resumes_from_its_saved_reads_alone,
@@ -381,11 +382,23 @@ for_releases!(
 );
 
 for_releases!(
-    [after_4d8eec97 = SECOND, after_a0476b4d = THIRD]:
+    [after_4d8eec97 = SECOND, after_a0476b4d = THIRD, after_714e4fe5 = FOURTH]:
     reads_that_srun_has_kept_in_the_tmpdir_of_each_host_are_assembled_again,
     a_closed_stream_and_a_pipe_that_were_kept_are_assembled_again,
     tables_and_a_matrix_are_read_and_merged_with_new_tables,
 );
+
+#[test]
+fn a_state_that_was_moved_to_out_is_resumed_and_cleared_away() {
+    for (name, state) in [("stopped", ""), ("stopped-in-part", "--state-dir state")] {
+        let case = Case::unpack(FOURTH, name);
+        assert!(case.node_folders("out/state").len() >= 2);
+        case.run(&format!("reference {OPTIONS} -o expected {FILES}"));
+        case.remove_files();
+        case.assert_succeeds(case.start_tasks(1, &format!("-o out {state} {FILES}")), "out");
+        assert!(!case.path("out/state").exists() && case.node_folders("state").is_empty(), "{}", case.logs());
+    }
+}
 
 #[test]
 fn kept_long_reads_are_still_long_reads() {

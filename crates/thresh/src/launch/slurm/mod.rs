@@ -13,23 +13,23 @@ mod missed_job;
 mod peer_list;
 mod rendezvous;
 mod state_place;
-mod time_limit;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{Config, Location, Outcome, Success};
+use thresh_cluster::{Config, Location, Outcome};
 use thresh_files::{Access, Mount};
 
 use self::backups::Backups;
 use self::missed_job::MissedJob;
 use self::peer_list::{Claim, Current, Findings, Folder, Needs, Objection, PeerList, Place, Registration};
 use self::rendezvous::Rendezvous;
-use self::time_limit::SavedWork;
 use super::node;
 use super::node::{PlatformHook, StandaloneNode};
+use super::time_limit::TimeLimit;
 use crate::args::Job;
 use crate::host::slurm_step::Step;
 use crate::host::{allocation, machine};
@@ -37,11 +37,12 @@ use crate::output::end;
 use crate::process::exit::Transient;
 use crate::process::termination;
 use crate::record::{
-    Attempt, Claims, Cleanup, Found, Launcher, Membership, NodeDisk, Placement, Refusal, Scope, Survey, upgrade,
+    Attempt, Claims, Copies, Found, Identity, Launcher, Membership, NodeDisk, Refusal, Scope, Strangers, Survey,
+    upgrade,
 };
 use crate::sizing::resources::Resources;
 use crate::state::lock::{FolderLock, TIME_TO_DIE};
-use crate::state::{NodeDir, PEERS, STATE, StateDir};
+use crate::state::{NodeDir, PEERS, STATE, StateDir, host_of_disk, unless_hung};
 use crate::{inputs, output};
 
 /// Runs this task's node until the job ends.
@@ -53,17 +54,29 @@ pub fn run(job: &'static Job, step: &Step, hook: PlatformHook) -> Result<()> {
         job.assembly.force && (job.cluster.stream.is_empty() || missed.is_only_command) && missed.has_succeeded();
     match (!is_done).then(|| take_part(job, step, &missed, hook)) {
         Some(result) if result.is_ok() || !missed.has_succeeded() => result,
-        _ => end::into_result(job, success_in(&job.assembly.out)),
+        _ => end::into_result(job, missed.result.success()),
     }
 }
 
-fn success_in(out: &Path) -> Outcome {
-    Outcome::Published(Success { place: out.display().to_string(), ..Success::default() })
+/// Whether tasks of `srun` have stopped this very command for a time limit. A single task then goes on with their job. That takes
+/// two if it has a stream.
+pub fn has_stopped(job: &Job) -> bool {
+    let look = || {
+        let identity = Identity::of(job, launcher_of(job).ok()?).ok()?;
+        let is_own =
+            |it: &Found| it.record.command == Some(identity.command) && it.disks.is_some() && !it.copies.is_empty();
+        Some(Found::all(job, &identity, None, Scope::AtMost(1)).ok()?.iter().any(is_own))
+    };
+    job.cluster.stream.is_empty() && unless_hung(job, look) == Some(true)
+}
+
+fn launcher_of(job: &Job) -> Result<Launcher> {
+    Ok(Launcher::Srun { home: std::path::absolute(job.assembly.out.join(STATE))?.to_string_lossy().into_owned() })
 }
 
 fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> Result<()> {
     let (out, scope) = (&job.assembly.out, Scope::AtMost(step.tasks_here + 1));
-    let launcher = Launcher::Srun { home: std::path::absolute(out.join(STATE))?.to_string_lossy().into_owned() };
+    let launcher = launcher_of(job)?;
     let patience = &state_place::patience_with_scratch(job);
     let own_state = |shared: &StateDir| state_place::choose(job, step, &launcher, shared, patience);
     let claims = Claims::on_out(job, &launcher, scope, || match StateDir::existing(&out.join(STATE)) {
@@ -87,9 +100,10 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
         result
     };
     if let Some(cleanup) = survey.unfinished_cleanup(claims) {
-        cleanup.run(&state, &success_in(out), None);
+        cleanup.run(&state, &missed.result.success(), None);
+        cleanup.of_copies_in(&shared).inspect(|it| it.run(&shared, &missed.result.success(), None));
         rendezvous.remove_earlier();
-        return leave_early(locks, end::into_result(job, success_in(out)));
+        return leave_early(locks, end::into_result(job, missed.result.success()));
     }
     let task = Task { job, step, state: &state, shared: &shared, survey: &survey, claims };
 
@@ -127,21 +141,38 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
     let node_lock = state.lock_task(list.id, place.node, config.pause_limit.max(TIME_TO_DIE));
     let (cleanup, node_lock) = (attempt.cleanup(), node_lock.map_err(|error| Transient(format!("{error:#}")))?);
     state_place::tidy_unused_scratch(job, [&state, &shared], cleanup.clone(), patience);
-    task.begin(&attempt, place.node, claimed.filter(|_| place.brings_folder))?;
+    let copies = task.copies(&attempt, &home);
+    task.begin(&attempt, place.node, claimed.filter(|_| place.brings_folder), &copies)?;
     let hosts = attempt.placement.create(&home, None)?;
     hosts.add_disk(&task.disk_name())?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
     // Each task writes the list, since any other may have died by now.
     let listing_lock = shared.write_peers(&config, &rendezvous.addresses(&list), place.node)?;
+    let mut strangers = Strangers::default();
     if shows_progress {
         cleanup.tidy_home(&shared, None);
+        copies.replace_others(&cleanup);
+        strangers = Strangers::find(job, &cleanup.identity, list.id);
         // Every later step would have to ask whether their tasks are still there.
         rendezvous.remove_earlier();
         tracing::info!("tasks keep their state in {}", state.path().display());
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }
 
+    if copies.are_any() {
+        let work = format!("node {} is fetching its copy of the state", place.node);
+        let fetched =
+            node::keep_callers_waiting((&config, &listener, &secret_file), &work, || copies.fetch(place.node));
+        // The others may have succeeded without this task, and have cleared the copies away.
+        if fetched.is_err() && missed.result.has_published() {
+            cleanup.run(&state, &missed.result.success(), None);
+            return end::into_result(job, missed.result.success());
+        }
+        fetched.map_err(|error| Transient(format!("{error:#}")))?;
+    }
+    let nodes = [place.node];
+    let time_limit = TimeLimit::new(job, &attempt, &copies, &nodes, shows_progress);
     let mut disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
     // Every step sees all folders that are in OUT.
     let may_leave_folders_behind = survey.command.has_streams && !(task.saves_in_out() && list.is_all_in_out);
@@ -151,30 +182,31 @@ fn take_part(job: &'static Job, step: &Step, missed: &MissedJob, hook: PlatformH
         .saves_in_out()
         .then(|| Backups::begin(job, &shared, (&list, &step.node_name), &attempt, &mut disk, patience))
         .transpose()?;
-    let (folder, earlier_work) = (disk.folder.clone(), SavedWork::in_folder(&disk.folder));
+    let absent_hosts = task.absent_hosts(&list).filter(|_| survey.command.has_streams || survey.command.lacks_files);
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress };
     let mut end = node.run(attempt.pipes, hook)?;
-    let mut has_moved = false;
     if matches!(end.outcome, Outcome::Failed(_)) && missed.has_succeeded() {
-        end.outcome = success_in(out);
-    } else if matches!(end.outcome, Outcome::Failed(_)) && termination::is_time_up() {
-        end.outcome = SavedWork::in_folder(&folder).outcome_since(&earlier_work);
-        has_moved = !missed.has_published() && task.move_to_out(&folder, &attempt.placement, &cleanup);
-        // The publisher may have been stopped a moment later than this task.
-        if missed.has_published() {
-            end.outcome = success_in(out);
-            cleanup.run(&shared, &end.outcome, Some(&end));
-        }
+        end.outcome = missed.result.success();
+    } else if let Some(outcome) = time_limit.stop(&end.outcome, &missed.result) {
+        end.outcome = outcome;
+    } else if let (Outcome::Failed(reason), Some(hosts)) = (&mut end.outcome, &absent_hosts) {
+        *reason += &format!(". Saved reads may still be on {hosts}, which the job has had before");
     }
     [&shared, &home].into_iter().for_each(|it| cleanup.tidy_home(it, Some(&end.outcome)));
     cleanup.run(&state, &end.outcome, Some(&end));
+    copies.finish(&nodes, &cleanup, &end.outcome, Some(&end));
     backups.into_iter().flatten().for_each(|it| it.finish(&cleanup, &end));
     rendezvous.leave(&list, &end.outcome);
     drop((listing_lock, node_lock, locks));
+    strangers.finish(&cleanup, &end.outcome);
     if cleanup.removes_state(&end.outcome) {
         [&state, &shared, &home].into_iter().for_each(StateDir::remove_if_unused);
-    } else if has_moved {
-        state.remove_if_unused();
+        if let Some(hosts) = task.absent_hosts(&list).filter(|_| shows_progress) {
+            tracing::info!(
+                "unless the site has wiped it, {} still has the job's state on {hosts}",
+                state.path().display()
+            );
+        }
     }
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
@@ -235,7 +267,9 @@ impl Task<'_> {
             sees_other_files: survey.meant().is_some()
                 && !command.lacks_files
                 && !own.as_ref().is_some_and(is_unchanged),
-            crowded: resumed
+            copy: resumed.and_then(|it| self.copy_in(it)),
+            crowded: own
+                .as_ref()
                 .filter(|_| command.has_streams || command.lacks_files)
                 .map_or(Ok(Vec::new()), |it| self.crowded(it))?,
             saves_in_out: self.saves_in_out(),
@@ -248,7 +282,8 @@ impl Task<'_> {
         let needs_all = survey.meant().is_some() && (command.has_streams || command.lacks_files);
         let list = rendezvous.join(&registration, needs_all, |all| {
             // One stale look into OUT hides the job's record, and a new job would take other reads for those that it has saved.
-            if current.is_none() && all.values().any(|it| it.claim.is_some() && it.findings.kept.is_none()) {
+            let sees_job = |it: &Registration| it.claim.or(it.findings.copy).is_some() && it.findings.kept.is_none();
+            if current.is_none() && all.values().any(sees_job) {
                 return None;
             }
             // Nor does a new host see the job whose folder the command names.
@@ -316,10 +351,12 @@ impl Task<'_> {
     }
 
     /// Makes the node's folder. One that the task brings gets the node's number, unless this host has that node's too.
-    fn begin(&self, attempt: &Attempt, node: usize, brought: Option<NodeDir>) -> Result<()> {
+    /// Nor does it if it has been copied, since the node of its old number fetches that.
+    fn begin(&self, attempt: &Attempt, node: usize, brought: Option<NodeDir>, copies: &Copies) -> Result<()> {
         let own = self.state.folder(attempt.placement.id, Some(node));
         if let Some(brought) = brought
             && own.mark()?.is_none()
+            && !attempt.cleanup().remove_if(self.state, &brought, || copies.have_all_of(&brought))
         {
             brought.move_to(&own)?;
         }
@@ -339,6 +376,12 @@ impl Task<'_> {
         // With more folders than tasks, the hosts probably share them.
         let own = folders.iter().find(|it| folders.len() > tasks_here && it.node == Some(task));
         own.or_else(|| folders.get(local_task.checked_rem(folders.len())?)).copied()
+    }
+
+    /// Describes one of a job's copies, so that the tasks between them tell of as many as they can.
+    fn copy_in(&self, job: &Found) -> Option<Claim> {
+        let share = job.copies.iter().filter(|it| it.node.is_some_and(|it| it % self.step.tasks == self.step.task));
+        share.filter_map(|it| self.claim(it).ok()).max_by_key(|it| it.epoch)
     }
 
     /// The nodes whose folders here were not in the job's last team, if that has had any here and no other host has shared them.
@@ -365,9 +408,12 @@ impl Task<'_> {
 
     /// Gives all of a job's folders on this host if there are more than tasks. Only a host's first task looks. If it sees
     /// the folder of every task, the hosts share them, and each node takes over its share of any others.
-    fn crowded(&self, Found { folders, .. }: &Found) -> Result<Vec<Folder>> {
+    fn crowded(&self, attempt: &Attempt) -> Result<Vec<Folder>> {
+        let Some(Found { folders, .. }) = &attempt.resumed else { return Ok(Vec::new()) };
+        let copies = std::cell::LazyCell::new(|| self.copies(attempt, self.shared));
         let describe = |it: &NodeDir| {
-            let has_saved_reads = it.list()?.iter().any(|name| name.starts_with(NodeDir::BATCHES));
+            let has_saved_reads =
+                it.list()?.iter().any(|name| name.starts_with(NodeDir::BATCHES)) && !copies.have_all_of(it);
             Ok(Folder { node: it.node.unwrap_or_default(), path: it.path().display().to_string(), has_saved_reads })
         };
         // All hosts see OUT, so a folder there goes unread only if a frozen task still has it.
@@ -404,12 +450,17 @@ impl Task<'_> {
             && (self.job.cluster.state_dir.is_none() || !is_in_out(&StateDir::path_of(self.job)))
     }
 
-    /// Moves the folder of its node to `OUT/state`, if other hosts could not find it. Returns whether it has done so.
-    fn move_to_out(&self, folder: &NodeDir, placement: &Placement, cleanup: &Cleanup) -> bool {
-        let copy =
-            || time_limit::copy_into(self.shared, folder, placement).and_then(|()| cleanup.remove_original(folder));
-        let warn = |error: &anyhow::Error| tracing::warn!("{} stays where it is: {error:#}", folder.path().display());
-        time_limit::must_move(self.job, self.state, self.shared) && copy().inspect_err(warn).is_ok()
+    fn copies(&self, attempt: &Attempt, home: &StateDir) -> Copies {
+        Copies::find(self.job, attempt, (self.state, home.path().to_owned()), self.step.tasks)
+    }
+
+    /// The hosts of earlier steps that this one lacks, if the job has kept folders on any.
+    fn absent_hosts(&self, list: &PeerList) -> Option<String> {
+        let job = self.survey.jobs.iter().find(|it| it.id == list.id && !list.is_all_in_out)?;
+        let mut hosts = BTreeSet::from_iter(job.disks.iter().flatten().map(|disk| host_of_disk(disk)));
+        hosts.retain(|&host| !list.nodes_by_host.contains_key(host));
+        let are_shared = job.folders.len() >= self.step.tasks.max(self.step.tasks_here + 1);
+        (!hosts.is_empty() && !are_shared).then(|| Vec::from_iter(hosts).join(","))
     }
 
     fn home(&self) -> Option<&str> {

@@ -65,6 +65,8 @@ pub struct Registration {
 pub struct Findings {
     /// The job of another OUT whose kept reads it would use.
     pub kept: Option<Current>,
+    /// A [copy](crate::record::Copies) of a folder of the job that it would resume. All tasks see those, and each tells of one.
+    pub copy: Option<Claim>,
     pub refusal: Option<Objection>,
     /// Whether it does not find some of the files.
     pub lacks_files: bool,
@@ -105,7 +107,7 @@ pub struct Folder {
 }
 
 /// A folder that a task would go on from. Several tasks may see and claim the same.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     pub job: u64,
     pub node: usize,
@@ -183,7 +185,10 @@ impl PeerList {
             .iter()
             .filter_map(|(&task, it)| Some((task, it.claim.filter(|it| Some(it.job) == earlier.map(|it| it.id))?)));
         let claims = Vec::from_iter(claims);
-        let verdict = earlier.map_or(Ok(false), |earlier| goes_on(all, &claims, earlier, needs));
+        let copies =
+            all.values().filter_map(|it| it.findings.copy.filter(|it| Some(it.job) == earlier.map(|it| it.id)));
+        let copies = Vec::from_iter(copies.filter(|it| it.epoch.is_some()));
+        let verdict = earlier.map_or(Ok(false), |earlier| goes_on(all, (&claims, &copies), earlier, needs));
         let resumed = earlier.filter(|_| verdict == Ok(true));
         let loss = earlier.filter(|_| resumed.is_none()).and_then(|earlier| {
             if earlier.has_streams {
@@ -318,21 +323,21 @@ fn stranded_reads(
     })
 }
 
-/// Gives whether the folders that are claimed let a job go on, or else why it can neither go on nor be given up.
+/// Gives whether the folders that are claimed and the copies that have a manifest let a job go on, or else why it can neither go on nor be given up.
 ///
 /// Any one folder will do if the files are the same, or the job may have published. Otherwise a job that has lost more than one
 /// starts afresh. Reads that cannot be read again are given up only if all tasks are here, on every host that may have had them,
 /// and none has them. A stream that is open goes on only from a folder of the last team.
 fn goes_on(
     all: &BTreeMap<usize, Registration>,
-    claims: &[(usize, Claim)],
+    (claims, copies): (&[(usize, Claim)], &[Claim]),
     current: &Current,
     needs: Needs,
 ) -> Result<bool, String> {
-    let has_manifest = claims.iter().any(|(_, it)| it.epoch.is_some());
+    let has_manifest = claims.iter().any(|(_, it)| it.epoch.is_some()) || !copies.is_empty();
     if !current.has_streams && !are_files_gone(all) {
         let has_same_files = all.values().all(|it| !it.findings.sees_other_files);
-        let folders = BTreeSet::from_iter(claims.iter().map(|(_, it)| it.folder)).len();
+        let folders = BTreeSet::from_iter(claims.iter().map(|(_, it)| it).chain(copies).map(|it| it.folder)).len();
         // Without a manifest the nodes draw a new job, whose reads the record would pass off as those of its command.
         let is_whole = folders + 1 >= needs.tasks && (has_manifest || needs.has_begun_it);
         return Ok(!needs.has_streams && (is_whole || (has_same_files || needs.may_have_published) && has_manifest));
@@ -344,6 +349,7 @@ fn goes_on(
     let is_up_to_date = |(task, it): &(usize, Claim)| {
         it.has_all_closings || current.last_team.has(it.folder, &all[task].disk, it.epoch)
     };
+    let is_latest_copy = |it: &Claim| it.has_all_closings || current.last_team.has_copy(it.folder, it.epoch);
     let trouble = "the job may have saved reads that cannot be read again";
     match has_manifest {
         false if !absent.is_empty() => Err(format!(
@@ -358,7 +364,7 @@ fn goes_on(
         }
         // Without a manifest, only the record in a folder can say that a file which is gone has been saved.
         false => Ok(are_files_gone(all) && !claims.is_empty()),
-        true if last.is_empty() || claims.iter().any(is_up_to_date) => Ok(true),
+        true if last.is_empty() || claims.iter().any(is_up_to_date) || copies.iter().any(is_latest_copy) => Ok(true),
         true => Err(format!(
             "{trouble}, and these tasks have only older folders; resume it on {} with the --state-dir or TMPDIR that it had",
             Vec::from_iter(BTreeSet::from_iter(last.values().map(|disk| host_of_disk(disk)))).join(",")

@@ -39,7 +39,12 @@ pub fn choose(
     let by_default = || {
         let (scratch, must_last) =
             (scratch_path(shared.path()), job.cluster.keep_state || !job.cluster.stream.is_empty());
-        if !must_last && jobs_in(job, &identity, shared)?.is_empty() {
+        let in_out = jobs_in(job, &identity, shared)?;
+        // Copies are fetched, and are saved again at the end. But what a stream brings meanwhile could be wiped.
+        let are_copies =
+            |it: &Found| it.folders.iter().any(|it| it.record().is_ok_and(|it| it.is_some_and(|it| it.is_copy)));
+        let has_only_copies = !in_out.is_empty() && in_out.iter().all(are_copies) && job.cluster.stream.is_empty();
+        if has_only_copies || !must_last && in_out.is_empty() {
             return private_folder(&scratch);
         }
         // An earlier release has saved all jobs in the scratch space. So that is done without only if OUT has the whole job.
@@ -60,15 +65,7 @@ pub fn choose(
         let is_in_scratch = if must_answer { look() } else { patience.wait_for(look).unwrap_or(Ok(false)) };
         if is_in_scratch? { private_folder(&scratch) } else { Ok(shared.clone()) }
     };
-    let named = || {
-        let named = StateDir::of(job)?;
-        let has_moved =
-            jobs_in(job, &identity, shared).is_ok_and(|all| all.iter().any(|it| it.record.has_moved_to_out));
-        // A move that has been cut short may have left the only copy of some reads behind.
-        let is_needed = || lacks_files && !jobs_in(job, &identity, &named).is_ok_and(|all| all.is_empty());
-        anyhow::Ok(if has_moved && !is_needed() { shared.clone() } else { named.clone() })
-    };
-    let state = unless_hung(job, || if job.cluster.state_dir.is_some() { named() } else { by_default() })?;
+    let state = unless_hung(job, || if job.cluster.state_dir.is_some() { StateDir::of(job) } else { by_default() })?;
     // Whatever cannot be read is left for later checks to report.
     let jobs = unless_hung(job, || jobs_in(job, &identity, &state)).into_iter().flatten();
     // With more folders than tasks, the hosts probably share them.

@@ -115,6 +115,7 @@ impl Case {
             path,
             record,
             folders,
+            copies: Vec::new(),
             manifests,
             has_batches: true,
             disks: None,

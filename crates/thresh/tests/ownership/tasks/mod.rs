@@ -7,6 +7,7 @@ mod meeting;
 mod sick_scratch;
 mod sites;
 mod step_memory;
+mod time_limit;
 
 use std::fs;
 use std::process::Command;

@@ -1,0 +1,45 @@
+# The stop for the time limit only copies
+
+**The problem.** At SIGUSR1 each task [moved its folder to `OUT/state`](time-limit.md), and the job stayed there. Three independent testers, all models, wrote eleven scripts in which that deleted, hid or forgot the state.
+Two lost the only copy of kept reads. They had three causes between them:
+
+- The move deleted, and decided by the text of paths and a list of filesystems whether to do so.
+- A task read one folder, and had to choose between its host's and one in OUT. Either can be the older or the shorter.
+- Only the launcher for `srun` knew of the move, and only for a command with the same OUT.
+
+## The options
+
+None but the last was built. The others fell to the scripts on paper.
+
+| Option | Verdict |
+|---|---|
+| Move, with a better test for the same folder, and a draft folder that is renamed when it is whole | A task still chooses. A stop that is too slow saves nothing, and a job whose OUT is full has some nodes there and some on hosts |
+| Copy, work in OUT, and let each task bring what its host has | The job then needs room in OUT for all later checkpoints, and a `--state-dir` is ignored. A stream that was put on the hosts to outlast OUT's disk has both copies on that |
+| Copy, work on the host, and read the copy where it lies | Every pass over the reads goes to the file server. The store would need files that it may not delete |
+| **Copy at the stop, and fetch at the start** | One operation in both directions, which adds to a folder what it lacks. The job works where it would without a stop, and the node knows nothing of it |
+
+Files of batches and checkpoints are only appended to, and have names that no other process uses. So the union of two folders is a folder, the longer of two files of one name is the later, and no order of cuts and hosts can hide anything.
+A second stop copies only what is new.
+
+## When a copy counts
+
+Each file gets its name when it is whole and synced. My first plan was to write every manifest last, so that a cut copy would not count at all.
+But a job of files checks its batches against its manifest, and reads again what it lacks. With the manifest first, a stop that is too slow still saves the checkpoints and some batches.
+A stream's manifest vouches that its folder holds every binding, so that one does come last.
+
+A copy of an open stream also goes out of date: the job may resume on the same hosts, acknowledge more, and crash. It has the number of a folder of the last team, so its epoch must be that team's too.
+
+## Wrong guesses
+
+- **That copies need saving only at a stop.** A job that resumes from too few whole copies fails, but its team may by then be the last, and the first hosts would be refused as older.
+  A kept job would leave a partial copy that looks like its reads. So a job that has copies saves them at every orderly end.
+- **That a host can always bring its folder.** Over several allocations two hosts come with folders of one number. The second was renumbered and fetched another copy on top, so each node would have grown towards the whole job.
+  A folder that its copy has whole is now dropped in that case. That was reasoned, and not seen.
+- **That a copy always has a record.** Three of the first 80 random series killed a task before it had written that, and the empty folder outlasted the success.
+
+## What a task promises
+
+It exits with 75 only if it has finished a stage, and has saved that. If it cannot save, it exits with 1 and names the folder.
+A state folder that is not known to be on its host gets 75 all the same, since a large file server beside a small OUT is ordinary. That ends once a requeued job has found nothing to resume.
+
+A local job stops in the same way. Its copies do not know of later teams, so an open stream that crashes after a stop resumes elsewhere from the stop. Without copies it began afresh there.
