@@ -24,6 +24,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
+use crate::names::Names;
 use crate::shared::try_sharing;
 use crate::socket::Socket;
 use crate::stream::Stream;
@@ -52,6 +53,7 @@ pub struct Endpoint {
     connector: TlsConnector,
     server: Arc<ServerConfig>,
     tags: Arc<Tags>,
+    names: Arc<Names>,
     sent: Arc<AtomicU64>,
     ring_bytes: Option<usize>,
 }
@@ -62,7 +64,8 @@ impl Endpoint {
         let tags = Arc::new(Tags::new(secret));
         let (client, server) =
             tls::configure(secret, tags.clone()).expect("any seed is an Ed25519 key, and ring has TLS 1.3");
-        Self { connector: Arc::new(client).into(), server: server.into(), tags, sent: Arc::default(), ring_bytes: None }
+        let (connector, names) = (Arc::new(client).into(), Arc::new(Names::of_system()));
+        Self { connector, server: server.into(), tags, names, sent: Arc::default(), ring_bytes: None }
     }
 
     /// Given a size, it writes into a ring of that size in place of the socket, wherever the other end does so too and is on the
@@ -79,6 +82,12 @@ impl Endpoint {
     /// and those that have passed through memory.
     pub fn sent_bytes(&self) -> u64 {
         self.sent.load(Relaxed)
+    }
+
+    /// Looks these up in the background, so that they can be dialled even if the name servers fail later.
+    pub fn look_up(&self, addresses: &[String]) {
+        let names = addresses.iter().filter(|it| it.parse::<SocketAddr>().is_err());
+        names.for_each(|name| drop(self.names.look_up(name)));
     }
 
     /// Connects to `host:port`, with no time-out.
@@ -99,7 +108,7 @@ impl Endpoint {
     }
 
     async fn dial_once(&self, address: &str) -> io::Result<Stream> {
-        let socket = self.socket(TcpStream::connect(address).await?)?;
+        let socket = self.socket(TcpStream::connect(&*self.names.resolve(address).await?).await?)?;
         let unused_name = ServerName::try_from("thresh").expect("a valid host name");
         let mut tags = self.tags.for_new_connection();
         tags.extend(self.ring_bytes.map(|_| SHARING.into()));
@@ -227,6 +236,9 @@ pub fn listen(address: impl ToSocketAddrs) -> io::Result<std::net::TcpListener> 
 fn bind(address: SocketAddr) -> io::Result<socket2::Socket> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
     socket.bind(&address.into())?;
     Ok(socket)
 }

@@ -9,6 +9,7 @@
 
 mod endpoint;
 mod frame;
+mod names;
 mod secret;
 mod segment;
 mod shared;
