@@ -117,8 +117,8 @@ impl Workload {
         self.minimum() + letters / self.nodes as u64 / LETTERS_PER_LEAST_BYTE
     }
 
-    /// The least memory with which a node can read assemblies whose decoders need so many bytes of its pool.
-    pub fn minimum_with_windows(&self, bytes: u64) -> u64 {
+    /// The least memory with which a node can hold so many bytes that do not spill, such as the windows of decoders.
+    pub fn minimum_to_hold(&self, bytes: u64) -> u64 {
         self.minimum() + self.with_slack(bytes)
     }
 

@@ -14,7 +14,6 @@ use thresh_dna::Stretches;
 use thresh_exchange::{Grid, Routing};
 use thresh_reads::Lane;
 use thresh_rules::Options;
-use thresh_rules::chromosomes::regions::Bounds;
 use thresh_table::Sample;
 
 use crate::args::lanes::distinct_paths;
@@ -22,9 +21,10 @@ use crate::args::{Assembly, MOST_NODES, USUAL_K, parse_coverage, parse_size};
 use crate::host::allocation::Bound;
 use crate::host::machine;
 use crate::inputs;
+use crate::process::memory::longest_window_bytes;
 use crate::sizing::demand::{CPU_FOR_ORDERING, Genome, TRAFFIC_FOR_ORDERING};
 use crate::sizing::input_size::{InputSize, likely_letters};
-use crate::sizing::resources::default_nodes;
+use crate::sizing::resources::{default_nodes, least_memory};
 
 /// With fewer nodes than this, the loss of one node pauses the job.
 const FEWEST_NODES: usize = 3;
@@ -33,6 +33,8 @@ const SAMPLED_FILES: usize = 32;
 /// The length of the reads in a plan without any.
 const USUAL_READ_LENGTH: u64 = 150;
 const USUAL_HIFI_LENGTH: u64 = 15_000;
+/// The lengths of such reads lie evenly within this much of that.
+const USUAL_HIFI_SPREAD: u64 = 5_000;
 /// No cluster could hold more, and the estimates would overflow.
 const MOST_BASES: f64 = 1e15;
 
@@ -194,9 +196,22 @@ fn counted<'a>(args: &Args, sizes: &'a [InputSize]) -> &'a [InputSize] {
     Some(&sizes[..sizes.len() - args.assembly.paths_of_long_reads()]).filter(|it| !it.is_empty()).unwrap_or(sizes)
 }
 
+/// Those of a sample of the reads.
+fn read_lengths(args: &Args, sizes: &[InputSize]) -> Vec<u64> {
+    if args.hifi {
+        return (USUAL_HIFI_LENGTH - USUAL_HIFI_SPREAD..=USUAL_HIFI_LENGTH + USUAL_HIFI_SPREAD).step_by(100).collect();
+    }
+    let sampled = sizes.iter().step_by(sizes.len().div_ceil(SAMPLED_FILES));
+    sampled.flat_map(|it| it.sample().packed_reads()).map(|read| read.len() as u64).collect()
+}
+
 /// What Hi-C and a relative add to a job.
 struct Ordering {
-    hic_bases: u64,
+    /// The files of Hi-C, and the text in them.
+    hic_files: usize,
+    hic_text_bytes: u64,
+    /// The letters of the relative, and what its decoder needs.
+    relative: (u64, u64),
     /// The packed bytes of both, of which each copy is saved.
     saved_bytes: u64,
     sent_bytes: u64,
@@ -207,9 +222,12 @@ impl Ordering {
     fn of(args: &Args, hic: &[PathBuf]) -> Result<Self> {
         let sizes: Vec<_> = hic.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
         let hic_bases: u64 = sizes.iter().map(InputSize::bases).sum();
-        let letters = args.assembly.evidence.relative.as_deref().map_or(0, likely_letters);
+        let relative = args.assembly.evidence.relative.as_deref();
+        let (letters, window) = relative.map_or((0, 0), |it| (likely_letters(it), longest_window_bytes(it, None)));
         Ok(Self {
-            hic_bases,
+            hic_files: sizes.len(),
+            hic_text_bytes: sizes.iter().map(|it| it.likely_text_bytes).sum(),
+            relative: (letters, window),
             saved_bytes: sizes.iter().map(InputSize::packed_bytes).sum::<u64>() + letters / 4,
             sent_bytes: TRAFFIC_FOR_ORDERING.of(hic_bases, letters) as u64,
             cpu_seconds: CPU_FOR_ORDERING.of(hic_bases, letters) / 1e9,
@@ -230,8 +248,9 @@ impl Plan {
         );
         let share_sent = if genome.has_hifi_alone { 1.0 } else { 1.0 - share_spared(sizes, &options) };
         let peak_bytes_per_base = share_sent * needs.memory;
-        let (inputs, batch_bytes) = (sizes.len(), args.batch_size);
-        let batches = sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / batch_bytes;
+        let (inputs, batch_bytes) = (sizes.len() + ordering.hic_files, args.batch_size);
+        let text_bytes = sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() + ordering.hic_text_bytes;
+        let batches = text_bytes / batch_bytes;
         // Each thread may read two files of mates.
         let windows =
             args.assembly.paths()?.into_iter().flat_map(thresh_reads::Input::open).map(|it| it.long_window_bytes());
@@ -257,12 +276,13 @@ impl Plan {
         };
         let workload = |nodes| workload_with(nodes, threads);
         // A node checks its memory before it has read anything, and takes half of the text to be bases.
-        let likely_bases = bases.max(sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / 2);
-        let least = |nodes| {
-            Workload { bases: likely_bases, ..workload(nodes) }.minimum()
-                + genome.unspillable_bytes(bases)
-                + Bounds::USUAL.most_bytes(ordering.hic_bases)
+        let graph_bytes = genome.unspillable_bytes(bases, read_lengths(args, sizes));
+        let least_for = |workload| {
+            let workload = Workload { bases: bases.max(text_bytes / 2), ..workload };
+            let for_graph = workload.minimum_to_hold(graph_bytes);
+            least_memory(&workload, ordering.hic_text_bytes / 2, ordering.relative).max(for_graph)
         };
+        let least = |nodes| least_for(workload(nodes));
         let liked = |nodes| workload(nodes).liked().max(least(nodes));
         let fewest = |need: &dyn Fn(usize) -> u64| (1..=MOST_NODES).find(|&nodes| need(nodes) <= memory);
         let fewest_nodes = fewest(&least).with_context(|| {
@@ -285,7 +305,7 @@ impl Plan {
         let (of_local, share) = (workload_with(local, threads.div_ceil(local)), memory / local as u64);
         let lacking = local as u64 * of_local.spilled(share);
         let cpu_seconds = bases as f64 * needs.cpu_nanoseconds / 1e9 + ordering.cpu_seconds;
-        let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| {
+        let one_host = (least_for(of_local.clone()) <= share).then(|| {
             let saved: u64 = sizes.iter().map(|it| it.saved_bytes(batch_bytes)).sum();
             let (kept, liked) = (copies(local) * saved + besides, local as u64 * of_local.liked_pool_bytes());
             let spilled_bytes = genome.spilled_bytes(liked, local as u64 * of_local.pool_bytes(share));

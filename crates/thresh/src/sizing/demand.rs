@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use thresh_cluster::LocalSample;
 use thresh_rules::Options;
+use thresh_rules::hifi::graph::Graph;
 
 use super::input_size::InputSize;
 
@@ -45,8 +46,6 @@ const CPU_FOR_UNITIGS: Rates = Rates(17.0, 60.0);
 const fn needs_of_hifi(results: f64) -> Needs {
     Needs { memory: 0.4, disk: 0.15, traffic: 2.3, cpu_nanoseconds: 32.0, passes: 2.0, results }
 }
-/// What one node needs for their graph, for each base of a haplotype.
-const GRAPH_OF_HIFI: f64 = 0.085;
 /// What a table needs for each base of the reads, and for each byte that is sorted.
 const MEMORY_FOR_TABLE: (f64, f64) = (0.55, 1.5);
 const CPU_FOR_TABLE: (f64, f64) = (9.0, 8.0);
@@ -202,11 +201,23 @@ impl Genome {
         }
     }
 
-    /// What one node must hold of the graph of so many bases of reads, since it cannot be spilled.
-    pub fn unspillable_bytes(self, bases: u64) -> u64 {
-        let haplotypes = if self.heterozygosity > 0.0002 { 2.0 } else { 1.0 };
-        (f64::from(self.has_hifi_alone) * GRAPH_OF_HIFI * haplotypes * bases as f64
-            / self.coverage.max(LEAST_PROFILED_COVERAGE)) as u64
+    /// What one node must hold of the graph of so many bases of reads, since it cannot be spilled. It has each read that no other
+    /// contains, and so grows as the `lengths` of a sample of them get shorter or more even.
+    pub fn unspillable_bytes(self, bases: u64, mut lengths: Vec<u64>) -> u64 {
+        let (sampled, haplotypes) = (lengths.iter().sum::<u64>() as f64, 1.0 + f64::from(self.heterozygosity > 0.0002));
+        if !self.has_hifi_alone || sampled == 0.0 {
+            return 0;
+        }
+        // A longer read contains one if it starts at any of so many places as it has more bases.
+        let starts_per_base = self.coverage.max(LEAST_PROFILED_COVERAGE) / haplotypes / sampled;
+        lengths.sort_unstable_by_key(|&length| std::cmp::Reverse(length));
+        let (mut longer_bases, mut uncontained) = (0, 0.0);
+        for (longer, length) in (0..).zip(lengths) {
+            uncontained += (-starts_per_base * (longer_bases - longer * length) as f64).exp();
+            longer_bases += length;
+        }
+        let reads = (uncontained * bases as f64 / sampled) as u64;
+        Graph::bytes(reads, 2 * reads)
     }
 
     /// All that is ever spilled by nodes whose `pools` have so many bytes in all, and should have had the `liked` ones.

@@ -36,6 +36,13 @@ pub fn default_nodes(threads: usize, memory: u64) -> usize {
     usual.min(small.clamp(1, MOST_SMALL_DEFAULT_NODES).max(small / 2))
 }
 
+/// The least memory of a node in a job that also has so many bases of Hi-C, and assemblies of so many letters whose decoders need
+/// these `windows`. A plan names it, and a command with less is refused.
+pub fn least_memory(workload: &Workload, hic_bases: u64, (letters, windows): (u64, u64)) -> u64 {
+    let for_hic = Bounds::USUAL.most_bytes(hic_bases);
+    (workload.minimum_to_evaluate(letters) + for_hic).max(workload.minimum_to_hold(windows))
+}
+
 /// What one command may use, and how many nodes share it.
 pub struct Resources {
     threads: usize,
@@ -104,7 +111,7 @@ impl Resources {
     pub fn assign(&self, config: &mut Config, send_buffer: Option<u64>, pipes: &PipeMemory) -> Result<()> {
         let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
         let hic = config.inputs.iter().filter(|input| input.pairing.given_as == GivenAs::HiC);
-        let for_hic = Bounds::USUAL.most_bytes(hic.map(|input| input.likely_bases()).sum());
+        let hic_bases = hic.map(|input| input.likely_bases()).sum();
         let assemblies = || config.spec.task.genomes().iter();
         let letters = assemblies().map(|it| likely_letters(it)).sum();
         let windows = assemblies().map(|it| longest_window_bytes(it, None)).sum();
@@ -117,7 +124,7 @@ impl Resources {
                 send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
             are_windows_counted = are_windows_counted || count_later_windows(config);
             let workload = config.workload(bases);
-            let minimum = (workload.minimum_to_evaluate(letters) + for_hic).max(workload.minimum_with_windows(windows));
+            let minimum = least_memory(&workload, hic_bases, (letters, windows));
             let batch_bases = *batch_bases.get_or_insert_with(|| bases_with_longest_record(config));
             // Each thread needs room for a chromosome, and a slower job is better than none.
             let may_drop_threads = !self.are_threads_given || config.memory >= minimum;

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use crate::common::Sandbox;
+use crate::common::{Sandbox, random_letters};
+use crate::memory::needed;
 use crate::usage::OPTIONS;
 
 #[test]
@@ -173,4 +174,35 @@ fn a_plan_foresees_the_size_of_a_table_and_the_bytes_that_counting_sends() {
         }
     }
     assert!(sandbox.fail(&format!("plan --count -k 31,63 {reads}")).contains("a table has one k"));
+}
+
+fn least_mebibytes(sandbox: &Sandbox, args: &str) -> u64 {
+    let plan: serde_json::Value =
+        serde_json::from_str(&sandbox.run(&format!("plan --json --memory 4G {args}"))).unwrap();
+    plan["least_memory_bytes"].as_u64().unwrap().div_ceil(1 << 20)
+}
+
+#[test]
+fn the_least_memory_of_a_plan_with_a_relative_and_hi_c_is_accepted() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    sandbox.run("simulate -t 2 -o . --profile plant --ploidy 1 --genome-size 200k --hic 100");
+    sandbox.write("relative.fa", format!(">chr1\n{}\n", random_letters(&mut rng, 12_000_000)));
+    let job = "L1_R1.fq L1_R2.fq --hic hic_R1.fq,hic_R2.fq --relative relative.fa --nodes 1 -t 1";
+    let (planned, asked) =
+        (least_mebibytes(&sandbox, job), needed(&sandbox.fail(&format!("assemble -o out -m 8M {job}"))));
+    assert!((asked..=asked + 2).contains(&planned), "{planned}M are planned, and {asked}M asked for");
+}
+
+/// Reads of one length contain no others, so all are in the graph, which takes 144 bytes for each.
+#[test]
+fn a_plan_has_room_for_the_graph_of_short_and_even_hifi_reads() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    let genome = random_letters(&mut rng, 4_000_000);
+    let mut least_with = |lengths: std::ops::RangeInclusive<usize>| {
+        let mut read = || &genome[rng.usize(..genome.len() - 5000)..][..rng.usize(lengths.clone())];
+        sandbox.write("reads.fa", String::from_iter((0..40_000).map(|number| format!(">{number}\n{}\n", read()))));
+        least_mebibytes(&sandbox, "reads.fa --nodes 3 -t 1 --heterozygosity 0")
+    };
+    let (even, uneven) = (least_with(3000..=3000), least_with(1000..=5000));
+    assert!((4..=8).contains(&(even - uneven)), "{even}M and {uneven}M");
 }
