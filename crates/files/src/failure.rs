@@ -12,6 +12,11 @@ pub fn is_disk_failure(error: &io::Error) -> bool {
         || is_lost_server(error)
 }
 
+/// Whether this process or its kernel has run out of something, which says nothing about the disk.
+pub fn is_shortage_of_host(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS))
+}
+
 /// Whether the system has lost touch with a server. FUSE, NFS, CIFS and Lustre each say that in their own way.
 pub fn is_lost_server(error: &io::Error) -> bool {
     const ERRNOS: [Errno; 9] = [

@@ -51,7 +51,7 @@ mod whereabouts;
 
 pub use destructive::scratch_file;
 pub use drafts::Drafts;
-pub use failure::{is_disk_failure, is_lost_server, reworded};
+pub use failure::{is_disk_failure, is_lost_server, is_shortage_of_host, reworded};
 pub use first_names::FirstNames;
 pub use first_out::FirstOut;
 pub use links::{

@@ -130,6 +130,12 @@ fn a_host_whose_out_turns_read_only_is_left_out() {
     is_left_out_for(OutFault::ReadOnly);
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn a_publisher_that_runs_out_of_descriptors_is_left_out() {
+    is_left_out_for(OutFault::NoDescriptors);
+}
+
 #[cfg(target_os = "linux")]
 fn is_left_out_for(fault: OutFault) {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(4).without_stream() }.start();

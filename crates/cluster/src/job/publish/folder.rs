@@ -155,7 +155,7 @@ impl OutFolder<'_> {
         }
     }
 
-    /// A broken disk or mount may be this host's alone, so the others get the chance to go on without it. So they do if
+    /// A broken disk or mount, or a want of descriptors, may be this host's alone, so the others get the chance to go on without it. So they do if
     /// the folder is full, and they have others.
     ///
     /// Anything else, such as a full folder that all share, ends the job, which can then be resumed. The leader ignores the complaint of
@@ -169,7 +169,7 @@ impl OutFolder<'_> {
         {
             return self.reporter.fail(Outcome::Published(success));
         }
-        let is_broken = thresh_files::is_disk_failure(&error);
+        let is_broken = thresh_files::is_disk_failure(&error) || thresh_files::is_shortage_of_host(&error);
         let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         if is_broken && Location::span_hosts(&self.member.locations) || is_full && self.has_stand_ins {
             return Interrupted::Local(complaint);

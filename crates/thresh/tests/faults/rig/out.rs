@@ -164,10 +164,15 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, count: us
     }
     let is_in_out = fs::read_link(&link).is_ok_and(|path| path.parent().and_then(watched).is_some());
     match is_in_out.then(fault).flatten() {
-        Some(fault @ (OutFault::Stale | OutFault::ReadOnly)) => {
+        Some(fault @ (OutFault::Stale | OutFault::ReadOnly | OutFault::NoDescriptors)) => {
+            let errno = match fault {
+                OutFault::Stale => libc::ESTALE,
+                OutFault::ReadOnly => libc::EROFS,
+                _ => libc::EMFILE,
+            };
             RIG.record(Event::OutFailed(fault));
             // SAFETY: the pointer is to this thread's `errno`.
-            unsafe { *libc::__errno_location() = if fault == OutFault::Stale { libc::ESTALE } else { libc::EROFS } };
+            unsafe { *libc::__errno_location() = errno };
             return -1;
         }
         Some(OutFault::OwnView) => {

@@ -120,6 +120,8 @@ pub enum OutFault {
     Stale,
     /// They fail since the filesystem has met damage, and has turned read-only.
     ReadOnly,
+    /// They fail as calls do that need a descriptor, when the process may have no more.
+    NoDescriptors,
     /// What it writes into a draft is seen only by itself. Others see zeros.
     OwnView,
     /// Once it has moved the old contigs away, it stands still.
