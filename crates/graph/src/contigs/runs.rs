@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use thresh_dna::{Instructions, mix, reverse_complement_word};
+use thresh_dna::{Instructions, mix, narrow_to_bits, reverse_complement_word};
 use thresh_exchange::Result;
 use thresh_shuffle::{BucketId, Outbox, Record, Word};
 
@@ -52,7 +52,7 @@ impl<'a> Run<'a> {
     #[inline(always)]
     pub fn write_part(Self { source, sequence }: Self, bases: Range<usize>, out: &mut Vec<Word>) {
         let first = u32::try_from(source.first + bases.start).expect("a list has under 2^32 k-mers");
-        let place = u64::from(source.list) << 32 | u64::from(first);
+        let place = narrow_to_bits(source.list, 22) << 32 | u64::from(first);
         ((place << 2 | source.kind as u64) << 8 | bases.len() as u64).write(out);
         sequence.write_part(bases, out);
     }
