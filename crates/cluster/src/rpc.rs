@@ -5,8 +5,12 @@
 //!
 //! A server sends *signs of progress* while a request trickles in, and while a long one is worked on. So a caller can tell
 //! a thin link or a slow disk from a node that is dead or hung, or that its large packets do not reach.
+//!
+//! A connection may stall while a new one would work, as when a firewall has lost its state. So a node's call is [made again](stalls)
+//! on a new one, well before any limit of its caller.
 
 mod persistent;
+mod stalls;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -172,6 +176,8 @@ pub(crate) struct RpcClient {
     calls: AtomicU64,
     /// Only a [pair](Self::pair) has this: when one of its connections that used to work last fell silent for [`CALL_LIMIT`].
     doubted_before: Option<Arc<Mutex<Option<Instant>>>>,
+    /// Only a node's clients have this: for how long a connection that used to work may be silent before another is tried.
+    patience: Option<Duration>,
 }
 
 struct Connection {
@@ -193,33 +199,37 @@ struct ConnectionState {
     answered: Option<Instant>,
     /// When the latest sign of progress came, or a piece of a response that is trickling in.
     advanced: Option<Instant>,
+    /// The connection on which its calls are made again, for as long as this one stays silent.
+    spare: Option<Arc<Connection>>,
     failure: Option<io::Error>,
     watch: Option<TcpWatch>,
 }
 
 impl ConnectionState {
     fn note_progress(&mut self) {
-        self.advanced = Some(Instant::now());
+        (self.advanced, self.spare) = (Some(Instant::now()), None);
         (self.silent_since, self.answered) = (self.silent_since.and(self.advanced), self.advanced);
     }
 }
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>, greeting: Arc<Greeting>, peers: &[String]) -> Self {
-        let (connections, calls, doubted_before) = Default::default();
-        Self { network, greeting, addresses: Arc::new(Addresses::new(peers)), connections, calls, doubted_before }
+        let (addresses, (connections, calls, doubted_before, patience)) =
+            (Arc::new(Addresses::new(peers)), Default::default());
+        Self { network, greeting, addresses, connections, calls, doubted_before, patience }
     }
 
     /// The client with which a node calls the others of its job.
     pub fn of_node(network: Arc<dyn Network>, config: &Config) -> Self {
         let client = Self::new(network, Arc::new(Greeting::of_node(config)), &config.spec.peers);
         client.addresses.note(config.node, config.address());
-        client
+        Self { patience: Some(stalls::patience(config.spec.peers.len())), ..client }
     }
 
     /// A client for the same nodes, wherever they move, that shares none of this one's connections.
     pub fn unconnected(&self) -> Self {
-        Self { addresses: self.addresses.clone(), ..Self::new(self.network.clone(), self.greeting.clone(), &[]) }
+        let (addresses, patience) = (self.addresses.clone(), self.patience);
+        Self { addresses, patience, ..Self::new(self.network.clone(), self.greeting.clone(), &[]) }
     }
 
     /// Opens a new connection to the address that a node has now.
@@ -237,7 +247,7 @@ impl RpcClient {
 
     /// Sends a request and waits for its response, for as long as the connection lasts.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
-        self.call_on(&*self.connection(node)?, request).await
+        self.call_despite_stall(node, &self.connection(node)?, request).await
     }
 
     async fn call_on(&self, connection: &Connection, request: &Request) -> io::Result<Response> {
@@ -269,7 +279,7 @@ impl RpcClient {
     /// thin link delivers in bursts.
     pub async fn call_unless_still(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
         let (connection, mut deadline) = (self.connection(node)?, Instant::now() + limit);
-        let mut call = pin!(self.call_on(&connection, request));
+        let mut call = pin!(self.call_despite_stall(node, &connection, request));
         loop {
             if let Ok(answer) = timeout_at(deadline, &mut call).await {
                 return answer;
@@ -293,10 +303,13 @@ impl RpcClient {
         if let Some(connection) = connections.get(&node).filter(|it| it.address == *address && self.is_sound(it)) {
             return Ok(connection.clone());
         }
-        let connection =
-            Arc::new(Connection::open(address.clone(), self.connect(node, self.greeting.purpose_of_calls)));
+        let connection = self.open(node, address);
         connections.insert(node, connection.clone());
         Ok(connection)
+    }
+
+    fn open(&self, node: usize, address: &str) -> Arc<Connection> {
+        Arc::new(Connection::open(address.to_owned(), self.connect(node, self.greeting.purpose_of_calls)))
     }
 
     fn is_sound(&self, connection: &Connection) -> bool {
@@ -344,7 +357,7 @@ impl Connection {
                     state.note_progress();
                     continue;
                 }
-                (state.silent_since, state.answered) = (None, Some(Instant::now()));
+                (state.silent_since, state.answered, state.spare) = (None, Some(Instant::now()), None);
                 if let Some(caller) = state.awaited.remove(&number) {
                     // The caller may have stopped waiting.
                     let _ = caller.send(response);

@@ -166,7 +166,12 @@ impl Request {
     pub fn is_bulky(&self) -> bool {
         matches!(
             self,
-            Self::Submit { .. } | Self::Holds { .. } | Self::PrepareClose { .. } | Self::Lookup { .. } | Self::Echo(_)
+            Self::Submit { .. }
+                | Self::Holds { .. }
+                | Self::PrepareClose { .. }
+                | Self::Lookup { .. }
+                | Self::Echo(_)
+                | Self::Copier { request: CopierRequest::KeepBatch(..), .. }
         )
     }
 

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Connection, RpcClient};
+use super::{Connection, RpcClient, late};
 use crate::protocol::{Request, Response};
 
 /// A path that loses only large packets would let a request be sent for ever.
@@ -72,7 +72,8 @@ impl RpcClient {
             let answered = || watched.state.lock().answered.filter(|&answered| answered > since);
             if answered().is_none() {
                 let own = self.connection(node)?;
-                let answer = self.call_within(limit, node, &Request::Ping).await;
+                let ping = self.call_again_after(limit / DOUBTS_PER_LIMIT, node, &own, &Request::Ping);
+                let answer = timeout(limit, ping).await.unwrap_or_else(|_| Err(late(limit)));
                 // Whatever has silenced one idle connection may silence this one too.
                 self.retire(node, &own);
                 if answered().is_none() {

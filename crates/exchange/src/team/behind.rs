@@ -71,6 +71,9 @@ impl Team {
         then: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) {
         let ((done, outcome), mut interrupted) = (oneshot::channel(), self.switch.interrupted.subscribe());
+        // The team would otherwise learn of a failure only once it waits for the work, and lose all that it has done until then.
+        let interrupter = self.interrupter();
+        let work = async move { work.await.inspect_err(|cause| interrupter.interrupt(cause.clone())) };
         self.spawn(async move {
             tokio::select! { biased; _ = interrupted.wait_for(Option::is_some) => {}, it = work => drop(done.send(it)) }
         });
@@ -176,6 +179,15 @@ mod tests {
             });
             assert_eq!(seen.load(SeqCst), 3 * 3);
         }
+    }
+
+    #[test]
+    fn work_that_fails_interrupts_the_team_before_it_is_waited_for() {
+        Team::run_in_memory(1, 1, |team| {
+            team.do_behind(Urgency::Low, async { Err(Interrupted::Local("it has failed".to_owned())) }, || Ok(()));
+            let waited = team.wait_for_self(async { tokio::time::sleep(Duration::from_secs(60)).await });
+            assert!(matches!(waited, Err(Interrupted::Local(_))));
+        });
     }
 
     #[test]
