@@ -40,6 +40,15 @@ impl Redundancy {
         }
     }
 
+    /// What both have.
+    pub fn least(self, other: Self) -> Self {
+        Self {
+            racks: self.racks.min(other.racks),
+            hosts: self.hosts.min(other.hosts),
+            nodes: self.nodes.min(other.nodes),
+        }
+    }
+
     pub fn is_short_of(self, other: Self) -> bool {
         self.racks < other.racks || self.hosts < other.hosts || self.nodes < other.nodes
     }

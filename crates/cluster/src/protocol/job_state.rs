@@ -261,7 +261,7 @@ pub enum Outcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Makes this the group's job, unless it has one.
-    Adopt(JobManifest),
+    Adopt(Box<JobManifest>),
     /// Ends a stream, unless it has been ended. For an [awaited pipe](Arguments::awaited_pipes), it says what that has brought.
     Close(SourceId, SourceChecksum, Audience),
     /// Sets [`Arguments::mending`].
@@ -272,6 +272,12 @@ pub(crate) enum Command {
     Stop(Stop),
     /// Ends the run.
     End(Outcome),
+}
+
+impl Command {
+    pub fn adopt(manifest: JobManifest) -> Self {
+        Self::Adopt(Box::new(manifest))
+    }
 }
 
 /// Why a job fails after [`Stop::WithoutContigs`].
@@ -316,7 +322,7 @@ impl JobState {
     pub fn apply(&mut self, command: Command) {
         let manifest = &mut self.manifest;
         match command {
-            Command::Adopt(adopted) if manifest.job == 0 => *manifest = adopted,
+            Command::Adopt(adopted) if manifest.job == 0 => *manifest = *adopted,
             Command::Close(source, checksum, audience) => {
                 manifest.restrict_to(audience);
                 self.close(source, checksum);

@@ -47,11 +47,15 @@ pub(crate) struct View {
     pub epoch: u64,
     /// The nodes that are not members, in ascending order. They are usually far fewer than those that are.
     pub absent: Vec<usize>,
-    /// The absent nodes of the earlier teams that its leader knew of, by epoch, from the latest that was known to have met
-    /// without a doubt.
+    /// The nodes [without a vote](Self::teams) in the earlier teams that its leader knew of, by epoch, from the latest that was known
+    /// to have met without a doubt.
     pub predecessors: BTreeMap<u64, Vec<usize>>,
     /// Members that are unfit, and are there only for reads that no other node has. They are given no other work.
     pub suppliers: Vec<usize>,
+    /// Those of the suppliers that have been asked to leave, unless all members have. Nothing may rely on them, so they have no vote
+    /// on the next team, and the results that they hold do not count.
+    #[serde(default)]
+    pub leaving: Vec<usize>,
     /// How long a link between members may be silent.
     pub link_timeout: Duration,
     pub spread: Spread,
@@ -74,15 +78,21 @@ impl View {
         self.spread == Spread::Racks && racks.next().is_none_or(|first| racks.all(|rack| rack == first))
     }
 
-    /// The epoch and the absent nodes of each predecessor, and then those of this team.
-    pub fn teams(&self) -> impl Iterator<Item = (u64, &Vec<usize>)> {
-        self.predecessors.iter().map(|(&epoch, absent)| (epoch, absent)).chain([(self.epoch, &self.absent)])
+    /// The epoch of each predecessor and then of this team, with the nodes that were absent or leaving, in ascending order.
+    pub fn teams(&self) -> impl Iterator<Item = (u64, Vec<usize>)> {
+        let without_vote = Vec::from_iter(BTreeSet::from_iter(self.absent.iter().chain(&self.leaving).copied()));
+        self.predecessors.clone().into_iter().chain([(self.epoch, without_vote)])
+    }
+
+    /// Their epochs alone.
+    pub fn epochs(&self) -> impl Iterator<Item = u64> {
+        self.predecessors.keys().copied().chain([self.epoch])
     }
 
     /// Whether this view was made in the knowledge of another, or of a later team that has met. A process takes no
     /// other view in place of the one that it has, so two leaders cannot both count on it.
     pub fn follows(&self, other: &Self) -> bool {
-        self.teams().all(|(epoch, _)| epoch > other.epoch) || self.teams().any(|(epoch, _)| epoch == other.epoch)
+        self.epochs().all(|epoch| epoch > other.epoch) || self.epochs().any(|epoch| epoch == other.epoch)
     }
 
     /// How long saving a batch may take. A busy disk is slower than any link.

@@ -129,9 +129,9 @@ fn a_manifest_without_the_marks_of_blank_and_leaving_nodes_still_opens() {
         )
         .replace(r#" "audience": "All","#, "")
         .replace(r#", "is_blank": false"#, "")
-        .replace(r#", "heeded": {}"#, "");
+        .replace(r#", "heeded": {}, "leaving": []"#, "");
     let rewrite = |text: &str| decode(&frame(text.as_bytes(), 99), 99).unwrap().map(|(_, it)| encode(0, &it, 99));
-    assert!(!earlier.contains("has_left") && !earlier.contains("is_blank"));
+    assert!(!earlier.contains("has_left") && !earlier.contains("is_blank") && !earlier.contains("leaving"));
     assert_eq!(rewrite(&earlier).unwrap(), rewrite(MANIFEST).unwrap());
 }
 

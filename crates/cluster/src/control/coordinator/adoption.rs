@@ -159,12 +159,12 @@ impl Adoption {
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by_key(|it| support(it));
         match candidates[..] {
-            [] => new_job(roster).map(|job| self.refusal_for_other_ranks(roster, &job).unwrap_or(Command::Adopt(job))),
+            [] => new_job(roster).map(|job| self.refusal_for_other_ranks(roster, &job).unwrap_or(Command::adopt(job))),
             [.., second, first] if support(second) == support(first) && first.has_stream() => {
                 let remedy = "start the other nodes, or remove the folders of the job that is not wanted";
                 Err(format!("the nodes' state folders belong to two different jobs; {remedy}"))
             }
-            [.., first] if is_superseded(roster, first) => new_job(roster).map(Command::Adopt),
+            [.., first] if is_superseded(roster, first) => new_job(roster).map(Command::adopt),
             [.., first] if is_resized(roster, first) => resize(roster, first),
             [.., first] => {
                 // A new command must not succeed with the old reads of a node that is only late.
@@ -179,7 +179,7 @@ impl Adoption {
                 if is_being_resumed(roster) {
                     resumption(roster, &mended(roster, first))
                 } else {
-                    Ok(Command::Adopt(first.clone()))
+                    Ok(Command::adopt(first.clone()))
                 }
             }
         }
@@ -306,7 +306,7 @@ fn resize(roster: &Roster, manifest: &JobManifest) -> Result<Command, String> {
              those too, or start afresh without them with --force on every host"
         ))))
     } else {
-        new_job(roster).map(Command::Adopt)
+        new_job(roster).map(Command::adopt)
     }
 }
 
@@ -401,7 +401,7 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
         !of_gone.contains(&source.id) && !roster.followers.values().any(|it| is_meant(source, &it.hello))
     };
     match closed().find(is_unmeant) {
-        None => Ok(Command::Adopt(with_doubts(roster, manifest))),
+        None => Ok(Command::adopt(with_doubts(roster, manifest))),
         Some(source) if roster.unheard_commands().is_none() => Ok(Command::End(Outcome::Refused(format!(
             "an earlier run has saved and closed {source}, which this command does not name; name it again, or \
              remove the state folder on every host to start afresh"

@@ -6,6 +6,7 @@
 //!
 //! A member of the present team that has begun its epoch would tell any other leader of that team. So it counts for the earlier
 //! ones even if it is left out of the next, and a team that has taken back an unfit node can do without it again.
+//! A member that is there only to hand over its reads and leave has no vote at all, so any number of hosts may leave together.
 //!
 //! All that holds only for a *witness*, a process that remembers all that its node has done since that team: it has worked
 //! on the job, is its node's first, or was a member of the latest team that is known to have met. No member begins its work
@@ -94,7 +95,7 @@ pub(super) fn are_enough(roster: &Roster, team: &[usize], keeps_failing: impl Fn
     team.len() >= roster.config.spec.copies() || team.first().is_some_and(may_be_alone)
 }
 
-/// The absent nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
+/// The absent and leaving nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
 /// is that of epoch 0, in which all nodes stand in for a team.
 pub(super) fn last_teams(roster: &Roster, manifest: &JobManifest) -> BTreeMap<u64, Vec<usize>> {
     let followers = || followers_of(roster, manifest);
@@ -106,7 +107,7 @@ pub(super) fn last_teams(roster: &Roster, manifest: &JobManifest) -> BTreeMap<u6
     let doubted = doubted_epochs(roster, manifest);
     let have_met = epochs_that_have_met(own_views.chain([&manifest.view]), followers());
     let latest = have_met.filter(|epoch| teams.contains_key(epoch) && !doubted.contains(epoch)).max().unwrap_or(0);
-    teams.range(latest..).map(|(&epoch, &absent)| (epoch, absent.clone())).collect()
+    teams.range(latest..).map(|(&epoch, absent)| (epoch, absent.clone())).collect()
 }
 
 /// The epochs of the teams that are known to have been formed in doubt.

@@ -141,6 +141,8 @@ impl Coordinator {
                     || self.quarantine.holds(now, node, false))
         };
         let suppliers: Vec<usize> = team.keys().copied().filter(is_supplier).collect();
+        let is_leaving = |node: &usize| roster.followers.get(node).is_some_and(|it| it.report.is_leaving);
+        let leaving = Vec::from_iter(suppliers.iter().copied().filter(is_leaving));
         // Pings queue behind batches on a sick supplier's link, so links get the longest time-out while it is a member.
         let timeout_so_far =
             match (suppliers.iter().any(|&node| self.quarantine.sickness(node).is_some()), old.suppliers.is_empty()) {
@@ -158,6 +160,7 @@ impl Coordinator {
             absent: (0..roster.nodes()).filter(|node| !team.contains_key(node)).collect(),
             predecessors,
             suppliers,
+            leaving: if leaving.len() < team.len() { leaving } else { Vec::new() },
             link_timeout: self.links.timeout(timeout_so_far, team.len()),
             spread: self.spread(),
             doubted,

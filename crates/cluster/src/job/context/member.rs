@@ -145,9 +145,11 @@ impl Member {
     }
 
     /// Where the further copies of a new part go. A partner that has a small share of the hashes, since it is slow, would
-    /// otherwise be sent as much as any, and the next step would wait for it.
-    pub fn placement_by_speed(&self) -> Placement {
-        self.placement.clone().without_slow_partner(&Vec::from_iter(self.team.shares().all()))
+    /// otherwise be sent as much as any, and the next step would wait for it. The parts of a job that `has_streams` take the place
+    /// of their batches, and so are spread as widely.
+    pub fn placement_for_parts(&self, has_streams: bool) -> Placement {
+        let placement = if has_streams { self.placement_for_streams() } else { self.placement.clone() };
+        placement.without_slow_partner(&Vec::from_iter(self.team.shares().all()))
     }
 
     /// The same for a checkpoint, whose three copies would go to both of two partners. So a small or slow one is passed over for the next hosts.

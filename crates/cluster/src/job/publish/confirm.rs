@@ -4,6 +4,7 @@
 //! that holds the contigs may have been lost since, or somebody may have removed them while the job served lookups.
 //! So each member remembers the files that were published, and the team looks at them again before it reports success.
 //! If any is missing, the team publishes again. But a part whose holders have been restarted is first looked for by its checksum.
+//! What an earlier team has left on a member that is now leaving counts as missing.
 //!
 //! Parts, and the results of a stream, must also be on as many hosts as the reads, and the latter in as many racks. If they would not, and the team that is about to end
 //! the job is a later one with more of those, it tries to publish again too. If it has no more, or that fails, the job succeeds all the
@@ -89,10 +90,10 @@ pub(super) fn list_published(
     let spread_of =
         |copies: &[Copy]| Redundancy::of(copies.iter().map(|it| &member.locations[it.holder]), member.copies);
     let spread = match config.spec.parts {
-        true => Redundancy {
-            hosts: parts.iter().map(|it| spread_of(&it.copies).hosts).min().unwrap_or(member.copies),
-            ..Redundancy::of(&member.locations, member.copies)
-        },
+        true => {
+            let of_parts = parts.iter().map(|it| spread_of(&it.copies));
+            of_parts.fold(Redundancy::of(&member.locations, member.copies), Redundancy::least)
+        }
         false => folders.spread_of_results(&member.locations, member.copies),
     };
     let inputs = (provenance.digests(), provenance.assemblies.clone());
@@ -115,7 +116,9 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
         (out::describe_place(config, &config.out.join(name)), config.location.host.clone())
     };
     let (own_outline, mut files) = remembered.map_or((None, Vec::new()), |it| (Some(it.outline), it.files));
-    files.retain(|file| FileVersion::of(&file.path) == Some(file.version));
+    let is_leaving = member.view.leaving.contains(&member.node());
+    let is_relied_on = !is_leaving || own_outline.as_ref().is_some_and(|it| it.epoch == member.view.epoch);
+    files.retain(|file| is_relied_on && FileVersion::of(&file.path) == Some(file.version));
     let own_parts = files.iter().filter(|file| config.spec.parts && file.number > 0).count();
     let mut own_seen = FixedBitSet::from_iter(files.iter().map(|file| file.number));
     let sightings_of =
@@ -143,7 +146,10 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     let Sightings { mut seen, mut place, parts: copies_seen } = sightings;
     if let Some(manifest) = manifest.filter(|_| seen.count_ones(..) < file_count) {
         let is_listing = |text: &[u8]| hash_of(&text) == manifest;
-        own_seen.extend(out.drafts().sound_parts(is_listing, &config.location.host, |number| !seen.contains(number)));
+        own_seen.extend(
+            out.drafts()
+                .sound_parts(is_listing, &config.location.host, |number| is_relied_on && !seen.contains(number)),
+        );
         Sightings { seen, place, .. } = team.all_reduce(sightings_of(&own_seen), Sightings::merge)?;
     }
     let is_here = own_seen.contains(0);

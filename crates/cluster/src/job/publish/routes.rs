@@ -11,6 +11,7 @@ use thresh_graph::Text;
 
 use super::folder::OutFolder;
 use super::manifest::Copy;
+use crate::source::Source;
 
 /// A client of a network filesystem may write back whole pages of its cache, and so undo what another host has written
 /// beside its own bytes. So each aligned block of this size, which is that of the largest pages, is written by one host.
@@ -70,8 +71,8 @@ pub(super) fn to_whole(
 
 /// The ranks that hold this member's part of the result with some number: itself, and its partners. The results go to different
 /// partners, since each link's text is written by one thread.
-pub(super) fn holders_of_part(OutFolder { member, .. }: &OutFolder, number: usize) -> Vec<usize> {
-    let placement = member.placement_by_speed();
+pub(super) fn holders_of_part(OutFolder { member, updates, .. }: &OutFolder, number: usize) -> Vec<usize> {
+    let placement = member.placement_for_parts(updates.sources().iter().any(Source::is_stream));
     let mut holders =
         Vec::from_iter([member.rank()].into_iter().chain(placement.partners().iter().copied().cycle().nth(number)));
     if member.copies > 2 {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use thresh_exchange::Routing;
 
+use super::elasticity::job_of;
 use crate::entropy::{millis, one_in, pick};
 use crate::lanes;
 use crate::network::Port;
@@ -79,6 +80,49 @@ pub fn a_stalled_connection_to_a_partner_keeps_a_client_waiting_for_under_three_
     job.end_load();
     assert_ends_in_its_epoch(&mut job, epoch);
     job
+}
+
+/// As when a firewall loses its state. New connections work.
+fn stall_all(job: &Script, hosts: &[Port]) {
+    for (&host, other) in hosts.iter().flat_map(|host| (0..HOSTS).map(move |other| (host, other))) {
+        job.network().stall(host, other, seconds(3600));
+        job.network().stall(other, host, seconds(3600));
+    }
+}
+
+pub fn a_host_whose_open_connections_all_stall_is_not_left_out() -> Script {
+    let mut workload = Workload::streamed(&Vec::from_iter(0..HOSTS));
+    workload.memory = 1 << 30;
+    let mut job = Script::of(workload).with_fixed_latency(Duration::from_millis(2));
+    job.start_all();
+    job.await_whole_team();
+    job.save_half();
+    let (epoch, one) = (job.status().epoch, vec![fastrand::usize(..HOSTS)]);
+    for _ in 0..2 {
+        job.wait(millis(0..=1000));
+        stall_all(&job, &if one_in(2) { one.clone() } else { job.others(&[]) });
+        job.wait(seconds(15));
+    }
+    assert_ends_in_its_epoch(&mut job, epoch);
+    job
+}
+
+/// Each host has an OUT of its own, so most can learn of the success only by being told.
+pub fn connections_that_stall_as_the_job_ends_hide_its_success_from_no_host() -> Script {
+    let job = job_of(HOSTS, |it| {
+        (it.memory, it.spec.own_inputs, it.spec.parts, it.has_shared_out) = (1 << 30, true, false, false);
+    });
+    let mut job = job.with_fixed_latency(Duration::from_millis(2));
+    job.start_all();
+    job.await_whole_team();
+    job.save_half();
+    job.save_rest();
+    job.close();
+    job.wait_until("it publishes", |job| job.phase_of(0) == Some(thresh_cluster::Phase::PUBLISH));
+    job.wait(millis(0..=30));
+    stall_all(&job, &job.others(&[]));
+    job.wait_until("all have ended", |job| (0..HOSTS).all(|node| !job.is_running(node)));
+    job.take_for_closed()
 }
 
 /// The links of so many hosts may be silent for over six seconds, and their heartbeats alone count only after half of that.

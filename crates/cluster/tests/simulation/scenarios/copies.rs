@@ -589,3 +589,18 @@ pub fn a_restarted_host_of_a_paused_job_soon_restores_its_copies() -> Script {
     assert!(took < seconds(20), "it took {took:?}");
     job.abandon()
 }
+
+pub fn a_small_rack_gets_a_copy_of_each_part_of_a_streams_result() -> Script {
+    let mut job = half_saved(9, |it| {
+        (it.spec.own_inputs, it.spec.parts, it.has_shared_out) = (true, true, false);
+        it.racks = vec![0, 0, 0, 0, 0, 0, 0, 1, 1];
+    });
+    job.assemble();
+    let manifest = std::fs::read(job.judge().workload.out_of("host8").join(thresh_cluster::MANIFEST)).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let parts = manifest["contigs.fa"]["parts"].as_array().unwrap();
+    let is_in_small_rack = |copy: &serde_json::Value| copy["host"] == "host7" || copy["host"] == "host8";
+    let has_copy_there = |part: &serde_json::Value| part["copies"].as_array().unwrap().iter().any(is_in_small_rack);
+    assert!(!parts.is_empty() && parts.iter().all(has_copy_there), "{parts:?}");
+    job
+}

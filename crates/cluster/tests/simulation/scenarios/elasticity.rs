@@ -242,6 +242,42 @@ pub fn hosts_that_leave_together_hand_over_both_copies() -> Script {
     job
 }
 
+/// The leader is among them, so that they all hand over in one epoch.
+pub fn a_stream_goes_on_though_most_of_its_hosts_leave_together() -> Script {
+    let mut job = half_saved(7, |_| ());
+    let staying = fastrand::choose_multiple(job.others(&[job.status().leader]), 2);
+    let leaving = job.others(&staying);
+    job.terminate(leaving.clone());
+    job.wait_until("they have left", |job| leaving.iter().all(|&node| !job.is_running(node)));
+    job.destroy(leaving);
+    job
+}
+
+pub fn parts_on_hosts_that_leave_as_the_job_ends_are_made_again() -> Script {
+    let job = job_of(5, |it| (it.spec.own_inputs, it.spec.parts, it.has_shared_out) = (true, true, false));
+    let mut job = job.with_fixed_latency(millis(50..=50));
+    job.start_all();
+    job.await_whole_team();
+    job.save_half();
+    job.save_rest();
+    job.close();
+    let manifest = job.judge().workload.out_of("host0").join(thresh_cluster::MANIFEST);
+    job.wait_until("it has published", |_| manifest.exists());
+    let holders_of_parts = || {
+        let manifest: serde_json::Value = serde_json::from_slice(&std::fs::read(&manifest).unwrap()).unwrap();
+        let host_of = |copy: &serde_json::Value| copy["host"].as_str().unwrap()["host".len()..].parse().unwrap();
+        let holders = |part: &serde_json::Value| part["copies"].as_array().unwrap().iter().map(host_of).collect();
+        Vec::<Vec<Port>>::from_iter(manifest["contigs.fa"]["parts"].as_array().unwrap().iter().map(holders))
+    };
+    let leader = job.status().leader;
+    let leaving = holders_of_parts().into_iter().find(|it| !it.contains(&0) && !it.contains(&leader)).unwrap();
+    job.terminate(leaving.clone());
+    job.wait_until("the job is over", |job| !job.is_running(0));
+    let parts = holders_of_parts();
+    assert!(parts.iter().flatten().all(|host| !leaving.contains(host)), "{leaving:?} have left: {parts:?}");
+    job.take_for_closed()
+}
+
 pub fn all_hosts_leave_soon_if_all_are_asked_to() -> Script {
     let hosts = pick(&[2, 3, 8]);
     let mut job = half_saved(hosts, |_| ());

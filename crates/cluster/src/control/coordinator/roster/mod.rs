@@ -93,7 +93,7 @@ pub(super) fn epochs_that_have_met<'a>(
     followers: impl Iterator<Item = &'a Follower>,
 ) -> impl Iterator<Item = u64> {
     let at_work = followers.filter(|it| it.report.phase != Phase::START).map(|it| it.report.epoch);
-    views.filter_map(|view| Some(view.teams().next()?.0)).chain(at_work)
+    views.filter_map(|view| view.epochs().next()).chain(at_work)
 }
 
 pub(super) struct Roster {

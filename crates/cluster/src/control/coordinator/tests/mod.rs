@@ -227,7 +227,7 @@ impl Leader {
         let (mut leader, kind) = (Self::new(), SourceKind::Stream);
         let (name, identities) = ("s".to_owned(), Vec::new());
         let stream = Declared { name, pairing: Pairing::SINGLE, kind, batch_size: 1, identities, ignores_mates: false };
-        leader.carry_out(vec![Effect::Propose(Command::Adopt(JobManifest::new(9, [(0, [&stream])])))]);
+        leader.carry_out(vec![Effect::Propose(Command::adopt(JobManifest::new(9, [(0, [&stream])])))]);
         leader.run(1, |_, _| Report::default());
         leader.run(1, |leader, _| leader.awaiting());
         leader
