@@ -18,6 +18,8 @@ pub enum Role {
     Replacement,
     /// It holds further work on the latest replacement, which is kept. So are the other supplements that the job uses.
     Supplement,
+    /// It holds an input other than the reads, and so outlasts all stages. It replaces any other of this role.
+    Input,
 }
 
 /// The portions that one node contributes to a checkpoint.

@@ -65,6 +65,8 @@ pub struct Config {
     pub means_saved_streams: bool,
     /// Why saved reads must not stand in for a file that is gone, if a result on this host speaks against them.
     pub objection: Option<String>,
+    /// Whether the command may go on with what it has saved of an assembly or a relative that cannot be read any more.
+    pub may_lack_genomes: bool,
     /// A digest of the path of OUT without its links.
     pub real_out: u64,
     /// The streams of the results that a peer's command replaces or evaluates, each with all closings of those results.

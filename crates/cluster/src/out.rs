@@ -13,7 +13,7 @@ use crate::source::hash_of;
 use crate::spec::JobSpec;
 use crate::task::Task;
 
-/// The bits of an assembly's id that stand for the closings of its streams, and for the command of an evaluation.
+/// The bits of an assembly's id that stand for the closings of its streams.
 const CLOSINGS: u64 = u32::MAX as u64;
 
 /// The id that the receipt in OUT carries. Saved reads can be assembled again with other options, and an old disk can
@@ -24,16 +24,15 @@ pub(crate) fn assembly_id(config: &Config, job: JobKey) -> u64 {
 
 /// See [`assembly_id`].
 pub(crate) fn id_of(job: JobKey, JobSpec { options, task, parts, .. }: &JobSpec) -> u64 {
-    let (id, command) = match task {
-        Task::Assemble => (hash_of(&(job.job, options, None::<()>, parts)), 0),
-        Task::Evaluate(it) => (hash_of(&(job.job, options, Some(&it.assemblies), parts)), it.command),
+    let id = match task {
+        Task::Assemble => hash_of(&(job.job, options, None::<()>, parts)),
+        Task::Evaluate(it) => hash_of(&(job.job, options, Some(&it.assemblies), parts)),
         Task::AssembleAlong(it) | Task::Scaffold(it) => {
-            let id = hash_of(&(job.job, options, task.genomes(), task.assembles(), it.writes_contacts, parts));
-            (id, task.fasta().map_or(0, |it| it.command))
+            hash_of(&(job.job, options, task.genomes(), task.assembles(), it.writes_contacts, parts))
         }
-        Task::Count { .. } | Task::Matrix(_) => (hash_of(&(job.job, options, task.summary(), parts)), 0),
+        Task::Count { .. } | Task::Matrix(_) => hash_of(&(job.job, options, task.summary(), parts)),
     };
-    id & !CLOSINGS | (job.closings.unwrap_or(0) ^ command) & CLOSINGS
+    id & !CLOSINGS | job.closings.unwrap_or(0) & CLOSINGS
 }
 
 /// Whether the assembly with the id `found` was made of these closed streams, by this job and with any options.
@@ -46,13 +45,6 @@ pub(crate) fn are_akin(a: u64, b: u64) -> bool {
     a & !CLOSINGS == b & !CLOSINGS
 }
 
-/// The result that `job` may replace. That includes an evaluation which it has published before it was killed, since the
-/// assemblies may have changed meanwhile.
-pub(crate) fn forfeited(config: &Config, job: JobKey) -> Option<u64> {
-    let is_outdated = |&found: &u64| config.spec.task.fasta().is_some() && are_akin(found, assembly_id(config, job));
-    config.forfeited.or(config.published.filter(is_outdated))
-}
-
 /// The reads of the result that `--force` has given up, if that is still there and says so.
 pub(crate) fn reads_of_forfeited(config: &Config) -> Option<Provenance> {
     let (held, request) = config.forfeited.and_then(|_| out::held_request(&config.out).ok()?)?;
@@ -63,7 +55,7 @@ pub(crate) fn reads_of_forfeited(config: &Config) -> Option<Provenance> {
 /// only the rest of the id. That will do, unless the assembly is the very one that this command is to replace.
 fn is_of(config: &Config, job: JobKey, found: u64) -> bool {
     let id = assembly_id(config, job);
-    found == id || job.closings.is_none() && are_akin(found, id) && forfeited(config, job) != Some(found)
+    found == id || job.closings.is_none() && are_akin(found, id) && config.forfeited != Some(found)
 }
 
 /// Whether OUT may have held the result of the job that this command resumes, when the command began.
@@ -81,7 +73,7 @@ pub(crate) fn is_published_here(config: &Config, job: JobKey) -> bool {
 /// The command checks this before it starts a node, unless the job may have published already: it serves queries, or was
 /// killed at that moment. A node can tell whose assembly it has found only once it has joined.
 pub(crate) fn ensure_replaceable(config: &Config, job: JobKey) -> io::Result<()> {
-    out::ensure_unfinished(&config.out, |found| forfeited(config, job) == Some(found) || is_of(config, job, found))
+    out::ensure_unfinished(&config.out, |found| config.forfeited == Some(found) || is_of(config, job, found))
 }
 
 /// This node's drafts in an epoch. They are named for its process, because nodes of one host may or may not share a folder.
@@ -175,7 +167,7 @@ pub(crate) fn remove_outdated(config: &Config, (job, epoch): (JobKey, u64), succ
 
 fn remove(config: &Config, (job, epoch): (JobKey, u64), other: u64, success: &Success) -> io::Result<()> {
     let is_earlier = config.published == Some(other) && is_of(config, job, other);
-    if !is_earlier && forfeited(config, job) != Some(other) {
+    if !is_earlier && config.forfeited != Some(other) {
         return Err(io::Error::other("it has appeared since this command began"));
     }
     let drafts = drafts(config, job, epoch).with_reads(success.reads);

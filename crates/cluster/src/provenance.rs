@@ -1,14 +1,12 @@
 //! Records which reads a result was made of, on all nodes, so that `thresh check` can compare them with the files.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
-use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use thresh_reads::{InputError, Lane, Stamp, Stamper};
-use xxhash_rust::xxh3::Xxh3;
+use thresh_reads::{InputError, Lane, SequenceDigest, Stamp, Stamper};
 
 use crate::source::{Declared, FileFacts, SourceChecksum, SourceKind, hash_of};
 
@@ -24,7 +22,7 @@ pub struct Provenance {
     pub closings: Vec<SourceChecksum>,
     /// The [`digest_of_names`] of each node that has named its own inputs.
     pub names: BTreeMap<usize, u64>,
-    /// For each assembly that was evaluated against them, the versions of it that the nodes saw.
+    /// For each assembly or relative, the digest of what was read, and the versions that are known to have that.
     pub assemblies: Vec<BTreeSet<AssemblyVersion>>,
 }
 
@@ -32,6 +30,11 @@ impl Provenance {
     /// The short form of its files.
     pub(crate) fn digests(&self) -> Vec<LaneDigest> {
         self.files.iter().map(ReadLane::digest).collect()
+    }
+
+    /// The digest of each assembly or relative.
+    pub(crate) fn contents(&self) -> Vec<Option<&AssemblyVersion>> {
+        self.assemblies.iter().map(BTreeSet::last).collect()
     }
 
     /// Whether these inputs, and no others, were read. [`ComparedFiles::doubted`] finds those that may have been edited.
@@ -54,14 +57,14 @@ pub enum AssemblyVersion {
     File(Stamp),
     /// It is in parts, and their manifest has this checksum.
     Parts(u32),
-    /// It is one file with this digest. That is worked out only if a stamp may hide an edit, or some node is away, and may have to
-    /// compare its copy later.
+    /// Its sequences have this [digest](SequenceDigest). Earlier releases seldom recorded one, and then of the file's bytes.
     Content(u64),
 }
 
 impl AssemblyVersion {
-    /// Gives the version that this host has, if any, and the path of each of its files that is here.
+    /// Gives the version that this host has, if any, and the path of each of its files that is here. Results will be as closed as those.
     pub fn find(path: &Path, stamper: Stamper) -> io::Result<Option<(Self, Vec<Option<PathBuf>>)>> {
+        thresh_files::parts::files_of(path).iter().for_each(|file| thresh_files::heed_mode(file));
         match stamper(path) {
             Ok(stamp) => {
                 thresh_files::parts::ensure_not_displaced(path)?;
@@ -75,36 +78,20 @@ impl AssemblyVersion {
         }
     }
 
-    /// Reads a file through, and calls `on_block` as it advances.
-    pub(crate) fn content_of<E>(
-        path: &Path,
-        mut on_block: impl FnMut() -> Result<(), E>,
-    ) -> io::Result<Result<Self, E>> {
-        let (mut file, mut digest) =
-            (BufReader::with_capacity(4 << 20, thresh_reads::open_from_start(path)?), Xxh3::new());
-        while let block @ [_, ..] = file.fill_buf()? {
-            digest.update(block);
-            let bytes = block.len();
-            file.consume(bytes);
-            if let Err(cause) = on_block() {
-                return Ok(Err(cause));
-            }
-        }
-        Ok(Ok(Self::Content(digest.digest())))
+    /// Whether this, the version at `path`, is known to be one of those without reading it.
+    pub(crate) fn is_listed_in(self, versions: &BTreeSet<Self>, path: &Path) -> bool {
+        versions.contains(&self) && !Stamp::may_hide_edit(path)
     }
 
-    /// Whether this, the version at `path`, is known to equal those that were `evaluated`. It may read the file through.
-    pub fn is_among(self, evaluated: &BTreeSet<Self>, path: &Path, on_block: impl Fn()) -> io::Result<bool> {
-        let has_digest = matches!((self, evaluated.last()), (Self::File(_), Some(Self::Content(_))));
-        if !has_digest || evaluated.contains(&self) && !Stamp::may_hide_edit(path) {
-            return Ok(evaluated.contains(&self));
+    /// Whether it has the sequences of those that were `read`. It may read the file through, for as long as `goes_on` says so.
+    pub fn is_among(self, read: &BTreeSet<Self>, path: &Path, goes_on: impl Fn() -> bool) -> Result<bool, InputError> {
+        if self.is_listed_in(read, path) || !matches!(self, Self::File(_)) {
+            return Ok(read.contains(&self));
         }
-        let advance = || {
-            on_block();
-            Ok::<_, Infallible>(())
-        };
-        let Ok(content) = Self::content_of(path, advance)?;
-        Ok(evaluated.contains(&content))
+        match SequenceDigest::of(path, || if goes_on() { Ok(()) } else { Err(None::<InputError>) }) {
+            Err(Some(error)) if !error.is_bad_content() => Err(error),
+            digest => Ok(digest.is_ok_and(|it| read.contains(&Self::Content(it.number())))),
+        }
     }
 }
 

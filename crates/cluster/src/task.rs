@@ -51,8 +51,6 @@ pub struct EvaluationSpec {
     pub assemblies: Vec<PathBuf>,
     /// The most letters in one of their batches.
     pub batch_letters: usize,
-    /// Tells this command's results from those of an earlier one, which may have found other sequences at these paths.
-    pub command: u64,
 }
 
 impl Task {

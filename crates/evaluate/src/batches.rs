@@ -10,11 +10,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use thresh_assembly::{Checkpoint, Context, Role};
+use thresh_assembly::{Checkpoint, Progress, Slot};
 use thresh_exchange::{Interrupted, Post, Result, Sink, Team};
 use thresh_pool::{Pool, Priority, SpillCell};
-use thresh_reads::{Batch, FastaSlice, InputError, Labels, Seams, Stamp, for_each_spelt_batch, longest_window_bytes};
+use thresh_reads::{
+    Batch, FastaSlice, InputError, Labels, Seams, SequenceDigest, for_each_spelt_batch, longest_window_bytes,
+};
 use thresh_shuffle::{self as shuffle, BucketLayout, Compact};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -48,12 +51,13 @@ impl FastaFile {
     }
 }
 
-/// What a file has held. The summary of the checkpoint is a list of these.
+/// What a file has held. The summary of the checkpoint begins with a list of these.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Extent {
     assembly: usize,
     batches: usize,
     letters: u64,
+    digest: SequenceDigest,
 }
 
 /// What precedes the packed letters in a part of the checkpoint.
@@ -97,13 +101,6 @@ impl From<InputError> for Stop {
     }
 }
 
-fn stamp_of(path: &Path) -> Result<Option<Stamp>> {
-    match Stamp::of(path).map_err(|error| InputError::unreadable(path, error)) {
-        Err(error) if error.is_disk_failure() => Err(Interrupted::Local(error.to_string())),
-        stamp => Ok(stamp.ok()),
-    }
-}
-
 /// The slice with this number among all, if this node reads it.
 fn own_slice(files: &[FastaFile], file: usize) -> Option<FastaSlice> {
     let FastaFile { assembly, path, slice: [number, count] } = &files[file];
@@ -113,8 +110,8 @@ fn own_slice(files: &[FastaFile], file: usize) -> Option<FastaSlice> {
 
 /// Gives the seams of each slice. It gives none for an assembly of one slice, or with a flaw in any. Its files are then read whole,
 /// so that an error can name its record. The whole team must call this.
-fn find_seams(context: &Context, files: &[FastaFile]) -> Result<Vec<Option<Seams>>> {
-    let (team, assemblies) = (context.team, || files.chunk_by(|one, next| one.assembly == next.assembly));
+fn find_seams(team: &Team, progress: &dyn Progress, files: &[FastaFile]) -> Result<Vec<Option<Seams>>> {
+    let assemblies = || files.chunk_by(|one, next| one.assembly == next.assembly);
     if assemblies().all(|it| it.len() == 1) {
         return Ok(vec![None; files.len()]);
     }
@@ -122,8 +119,8 @@ fn find_seams(context: &Context, files: &[FastaFile]) -> Result<Vec<Option<Seams
     let own = are_shared.enumerate().filter(|it| it.1).filter_map(|(file, _)| Some((file, own_slice(files, file)?)));
     let own = team.map(own.collect(), |(file, slice)| {
         let advance = || {
-            context.progress.expect(1);
-            context.progress.advance();
+            progress.expect(1);
+            progress.advance();
             team.check().map_err(Stop::Team)
         };
         match slice.ends(advance) {
@@ -142,33 +139,32 @@ fn find_seams(context: &Context, files: &[FastaFile]) -> Result<Vec<Option<Seams
     Ok(seams)
 }
 
-/// Reads each file or slice on one node, in batches of at most `batch_letters`, and saves those all over the team under `key`.
-/// Those of the first `spelt` assemblies have their [`Labels::spelling`].
-pub fn save(
-    context: &Context,
-    key: u64,
-    files: &[FastaFile],
-    batch_letters: usize,
-    spelt: usize,
-) -> Result<Result<Checkpoint, Refusal>> {
-    let team = context.team;
-    let own = (0..files.len()).filter_map(|file| Some((file, own_slice(files, file)?)));
-    let own = own.map(|(file, slice)| Ok((file, stamp_of(&slice.path)?, slice))).collect::<Result<Vec<_>>>()?;
-    let seams = find_seams(context, files)?;
-    let read = |post: &Post, file: usize, before: Option<Stamp>, slice: &FastaSlice| {
+/// Reads each file or slice on one node, in batches of at most `batch_letters`, and spreads those over the ranks of the `keepers`.
+/// Those of the first `spelt` assemblies have their [`Labels::spelling`]. A node asks whether an assembly `is_unchanged` once it has
+/// read its share of that.
+pub fn read(
+    (team, progress): (&Team, &dyn Progress),
+    (files, keepers): (&[FastaFile], &[usize]),
+    (batch_letters, spelt): (usize, usize),
+    is_unchanged: &(dyn Fn(usize) -> Result<bool> + Sync),
+) -> Result<Result<Unsaved, Refusal>> {
+    let own = Vec::from_iter((0..files.len()).filter_map(|file| Some((file, own_slice(files, file)?))));
+    let seams = find_seams(team, progress, files)?;
+    let read = |post: &Post, file: usize, slice: &FastaSlice| {
         let (mut extent, path) = (Extent { assembly: files[file].assembly, ..Extent::default() }, &slice.path);
         let _window = team.pool().reserve(longest_window_bytes(path, &|| true) as usize)?;
         let (batch_letters, is_spelt) = (batch_letters.clamp(1, MOST_LETTERS), files[file].assembly < spelt);
         let deliver = |labels: Labels, batch: Batch| {
             let ordinal = extent.batches;
             extent.batches += 1;
+            extent.digest.append(labels.digest);
             extent.letters += batch.summary().bases - labels.repeated as u64;
             let mut part = postcard::to_stdvec(&Head { file, ordinal, labels }).expect("plain data can be encoded");
             part.extend_from_slice(batch.bytes());
-            context.progress.expect(1);
-            context.progress.advance();
+            progress.expect(1);
+            progress.advance();
             let tag = (ordinal * files.len() + file) as u64;
-            post.send((file + ordinal) % team.size(), tag, &part).map_err(Stop::Team)
+            post.send(keepers[(file + ordinal) % keepers.len()], tag, &part).map_err(Stop::Team)
         };
         let read = match seams[file].clone() {
             Some(seams) => slice.for_each_batch(seams, (batch_letters, is_spelt), deliver),
@@ -183,25 +179,41 @@ pub fn save(
             Err(Stop::Team(cause)) => Err(cause),
             Err(Stop::Input(error)) if !error.is_bad_content() => Err(Interrupted::Local(error.to_string())),
             Err(Stop::Input(error)) => Ok(Err(error.to_string())),
-            Ok(()) if stamp_of(path)? != before => {
+            Ok(()) if !is_unchanged(extent.assembly)? => {
                 Ok(Err(format!("{} changed while it was being read; run again once it is complete", path.display())))
             }
             Ok(()) => Ok(Ok(extent)),
         }
     };
-    let (own, parts) =
-        exchange(team, |post| team.map(own, |(file, before, slice)| Ok((file, read(post, file, before, &slice)?))))?;
+    let (own, parts) = exchange(team, |post| team.map(own, |(file, slice)| Ok((file, read(post, file, &slice)?))))?;
     let all: BTreeMap<_, _> = team.all_gather(own)?.into_iter().flatten().collect();
     assert_eq!(all.len(), files.len(), "each file has a reader");
-    let summary = match all.into_values().collect::<Result<Vec<Extent>, Refusal>>() {
-        Ok(extents) => postcard::to_stdvec(&extents).expect("plain data can be encoded"),
-        Err(refusal) => return Ok(Err(refusal)),
-    };
-    let part = |index: usize| Ok(parts[index].read()?.to_vec());
-    context
-        .checkpoints
-        .save(key, Role::Supplement, summary, thresh_assembly::Portions::Unnumbered(parts.len()), &part)
-        .map(Ok)
+    Ok(all.into_values().collect::<Result<_, _>>().map(|extents| Unsaved { extents, parts }))
+}
+
+/// This node's share of the batches that a team has [`read`].
+pub struct Unsaved {
+    extents: Vec<Extent>,
+    parts: Vec<SpillCell<Vec<u8>>>,
+}
+
+impl Unsaved {
+    /// That of all that has been read of the assembly with this number.
+    pub fn digest_of(&self, assembly: usize) -> SequenceDigest {
+        let mut digest = SequenceDigest::default();
+        self.extents.iter().filter(|it| it.assembly == assembly).for_each(|it| digest.append(it.digest));
+        digest
+    }
+
+    /// Saves the batches, with a note that [`note_in`] gives back. The whole team must call this.
+    pub fn save(self, slot: Slot, note: &impl Serialize) -> Result<Checkpoint> {
+        slot.save(&(&self.extents, note), self.parts.len(), |index| Ok(self.parts[index].read()?.to_vec()))
+    }
+}
+
+/// See [`Unsaved::save`].
+pub fn note_in<T: DeserializeOwned>(saved: &Checkpoint) -> T {
+    saved.summary::<(Vec<Extent>, T)>().1
 }
 
 /// This node's range of the batches.

@@ -2,7 +2,7 @@
 //!
 //! [`thresh_rules::evaluation`] defines what is computed. The steps are these, and the whole team takes each together.
 //!
-//! 1. [`save`] reads the FASTA files, and saves their batches in a checkpoint. A batch is a small part of a chromosome.
+//! 1. [`read`] cuts the FASTA files into batches, which are saved in a checkpoint. A batch is a small part of a chromosome.
 //! 2. The batches are dealt out in order, so that each node has one range of them (`batches`).
 //! 3. The reads are counted.
 //! 4. The k-mers of the batches go to the owners of their counts, in runs, and what the reads say comes back (`compare`).
@@ -24,7 +24,7 @@ use thresh_dna::with_width;
 use thresh_exchange::Result;
 use thresh_rules::evaluation::{Comparison, choose_k};
 
-pub use crate::batches::{Batches, FastaFile, Refusal, save};
+pub use crate::batches::{Batches, FastaFile, Refusal, Unsaved, note_in, read};
 pub use crate::places::Places;
 
 const COMPARE: Phase = Phase::named("compare");
@@ -32,7 +32,7 @@ const COMPARE: Phase = Phase::named("compare");
 /// wastes. A node sets aside a byte of its pool for that, for so many letters of its share of the assemblies.
 const LETTERS_PER_UNCOUNTED_BYTE: u64 = 4;
 
-/// Compares the assemblies that have been [saved](save) with the reads. `names` are what messages call them.
+/// Compares the assemblies that have been [saved](Unsaved::save) with the reads. `names` are what messages call them.
 pub fn evaluate(
     context: &Context,
     tables: &Tables,

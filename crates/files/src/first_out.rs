@@ -34,6 +34,11 @@ impl FirstOut {
         Ok(Self { inode: held.metadata()?.ino(), held: Some(Arc::new(held)), result: result_in(&folder)? })
     }
 
+    /// What tells the result that it held, if any, from every other.
+    pub fn result(&self) -> Option<(u64, SystemTime)> {
+        self.result
+    }
+
     /// Whether it held a result with this id.
     pub fn has_held(&self, id: u64) -> bool {
         self.result.is_some_and(|(held, _)| held == id)

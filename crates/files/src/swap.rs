@@ -108,6 +108,8 @@ impl Drafts {
             private.draft_receipt(FINAL_RECEIPT, &receipt)?;
             // An earlier attempt has the same contigs, so its files stay until each is replaced.
             let is_earlier = old.as_ref().is_some_and(|it| it.id == self.id && it.has_results_of(files));
+            let is_surplus = |name: &String| is_earlier && files.iter().all(|it| it.name != *name);
+            let surplus = BTreeSet::from_iter(intact.iter().map(|it| it.name.clone()).filter(is_surplus));
             let (earlier, old) = if is_earlier { (old, None) } else { (None, old) };
             match earlier {
                 Some(earlier) => {
@@ -124,7 +126,8 @@ impl Drafts {
             out.sync()?;
             self.rename_into_place(&last.name)?;
             out.sync()?;
-            private.install_receipt(FINAL_RECEIPT, RECEIPT).map(|()| crate::privacy::explain(out.path()))
+            private.install_receipt(FINAL_RECEIPT, RECEIPT)?;
+            surplus.iter().try_for_each(|name| private.set_aside(name)).map(|()| crate::privacy::explain(out.path()))
         })
     }
 

@@ -5,6 +5,7 @@
 
 use std::path::Path;
 
+use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
@@ -31,6 +32,46 @@ pub struct Labels {
     pub is_cut: bool,
     /// How the letters of all pieces are spelt, if that was asked for.
     pub spelling: Spelling,
+    /// That of the names that begin in it, and of its new letters.
+    pub digest: SequenceDigest,
+}
+
+/// A digest of the names and the letters of some sequences, in their order. It does not depend on how they are compressed, broken into
+/// lines, or cut into slices and batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceDigest {
+    crc32: u32,
+    bytes: u64,
+}
+
+impl SequenceDigest {
+    /// Adds what follows.
+    pub fn append(&mut self, next: Self) {
+        let [mut all, more] = [*self, next].map(|it| Hasher::new_with_initial_len(it.crc32, it.bytes));
+        all.combine(&more);
+        *self = Self { crc32: all.finalize(), bytes: self.bytes + next.bytes };
+    }
+
+    /// Its short form.
+    pub fn number(self) -> u64 {
+        self.bytes << 32 | u64::from(self.crc32)
+    }
+
+    /// Reads a FASTA file through, and calls `advance` for each megabase.
+    pub fn of<E: From<InputError>>(path: &Path, mut advance: impl FnMut() -> Result<(), E>) -> Result<Self, E> {
+        let mut all = Self::default();
+        let add = |labels: Labels, _| {
+            all.append(labels.digest);
+            advance()
+        };
+        for_each_fasta_batch(path, 1 << 20, add).map(|()| all)
+    }
+
+    fn add(&mut self, text: &[u8]) {
+        let mut all = Hasher::new_with_initial(self.crc32);
+        all.update(text);
+        *self = Self { crc32: all.finalize(), bytes: self.bytes + text.len() as u64 };
+    }
 }
 
 /// The lengths of the first sequences of a FASTA file, within about so many letters. Any other file gives none.
@@ -123,7 +164,11 @@ pub(crate) fn for_each_batch_of<E: From<InputError>>(
     let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer)).map_err(in_file)?;
     let (mut labels, mut builder, mut letters) = (Labels::default(), BatchBuilder::default(), Vec::new());
     let mut room = batch_letters;
-    let push = |builder: &mut BatchBuilder, labels: &mut Labels, letters: &[u8]| {
+    let push = |builder: &mut BatchBuilder, labels: &mut Labels, name: &str, letters: &[u8], repeated: usize| {
+        if repeated == 0 {
+            [b">", name.as_bytes(), b"\n"].into_iter().for_each(|text| labels.digest.add(text));
+        }
+        labels.digest.add(&letters[repeated..]);
         labels.spelling.add(builder.bases() as u32, if is_spelt { letters } else { &[] });
         builder.push(letters);
     };
@@ -143,7 +188,7 @@ pub(crate) fn for_each_batch_of<E: From<InputError>>(
         while parser.many_fasta_letters(&mut letters).map_err(in_file)? {
             while letters.len() > repeated + room {
                 let end = repeated + room;
-                push(&mut builder, &mut labels, &letters[..end]);
+                push(&mut builder, &mut labels, &name, &letters[..end], repeated);
                 labels.names.push(name.clone());
                 deliver(Labels { is_cut: true, ..labels }, builder.finish(false))?;
                 repeated = end.min(OVERLAP);
@@ -156,7 +201,7 @@ pub(crate) fn for_each_batch_of<E: From<InputError>>(
         // A header that ends a slice is left to the slice that has its letters.
         let may_be_void = std::mem::take(&mut is_inner) || is_last && is_cut;
         if !(may_be_void && letters.is_empty()) {
-            push(&mut builder, &mut labels, &letters);
+            push(&mut builder, &mut labels, &name, &letters, repeated);
             room = room.saturating_sub(letters.len() - repeated + name.len() + size_of::<String>());
             labels.names.push(name);
             labels.is_cut = is_last && is_cut;

@@ -125,6 +125,7 @@ impl FastaSlice {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fasta::SequenceDigest;
     use crate::seams::OVERLAP;
 
     /// The sequences that some batches spell, once the labels of each are seen to fit those before.
@@ -171,6 +172,21 @@ mod tests {
                 slice(number).for_each_batch(seams, (longest / 7, false), keep).unwrap();
             }
             assert!(sequences(&batches) == expected, "in round {round}");
+
+            let (mut digest, of_file) =
+                (SequenceDigest::default(), || SequenceDigest::of(file.path(), || Ok::<_, InputError>(())));
+            batches.iter().for_each(|(labels, _)| digest.append(labels.digest));
+            assert_eq!(digest, of_file().unwrap(), "in round {round}");
+            expected.reverse();
+            std::fs::write(
+                &file,
+                expected
+                    .iter()
+                    .flat_map(|it| [b">", it.0.as_bytes(), b"\n", &it.1, b"\n"].concat())
+                    .collect::<Vec<_>>(),
+            )
+            .unwrap();
+            assert_eq!(digest == of_file().unwrap(), expected.len() == 1, "in round {round}");
         }
     }
 }

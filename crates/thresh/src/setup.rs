@@ -78,6 +78,7 @@ pub fn configure(
         out: std::path::absolute(&job.assembly.out)?,
         first_out: FirstOut::of(&job.assembly.out).ok(),
         objection: None,
+        may_lack_genomes: false,
         real_out: thresh_cluster::out_digest(
             &job.assembly.out.canonicalize().unwrap_or_else(|_| job.assembly.out.clone()),
         ),

@@ -338,7 +338,7 @@ impl SavedJob {
     pub fn may_have_published(&self, spec: &JobSpec, found: u64) -> bool {
         let key = JobKey::new(self.id, &self.sources);
         let id = out::id_of(key, spec);
-        id == found || (key.closings.is_none() || spec.task.fasta().is_some()) && out::are_akin(id, found)
+        id == found || key.closings.is_none() && out::are_akin(id, found)
     }
 
     /// Whether this job has made the assembly whose receipt has the id `found`, of the streams that it has closed.

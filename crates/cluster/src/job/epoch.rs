@@ -72,7 +72,8 @@ impl EpochContext {
             submit_handler,
             reporter,
             observer: &**observer,
-            scheduler: &*node.scheduler,
+            scheduler: &node.scheduler,
+            disk: &node.disk,
             stamper: node.stamper,
             compared_files: &node.compared_files,
         }

@@ -11,7 +11,7 @@ mod checkpoints;
 mod chromosomes;
 pub mod context;
 mod epoch;
-mod evaluate;
+mod genomes;
 mod ingest;
 pub(crate) mod node_context;
 mod preflight;
@@ -25,28 +25,28 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use thresh_assembly::{
-    Context, PairsMemo, Progress, SampleMemo, ServedShards, SplitReads, Tables, TailCache, TrimmedReads,
+    Context, PairsMemo, Progress, SampleMemo, ServedShards, SplitReads, Stage, Tables, TailCache, TrimmedReads,
 };
 use thresh_exchange::{Interrupted, Result};
 
 pub(crate) use self::checkpoints::IncomingCopies;
 use self::context::{OutState, QueryIndex};
 pub(crate) use self::epoch::EpochContext;
-use self::evaluate::Evaluator;
+use self::genomes::Genomes;
 use self::ingest::{FileCache, StreamBindings};
 use self::publish::{Confirmed, OutFolder, PUBLISHING_STAGE, Publisher};
 pub(crate) use self::sharing::LatestBacklog;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::{Outcome, Stop};
 use crate::protocol::messages::{Phase, State};
-use crate::task::{OrderSpec, Task};
+use crate::task::Task;
 
 /// What a node keeps in memory from one epoch to the next. Losing it costs only time.
 #[derive(Default)]
 pub(crate) struct Cache {
     files: FileCache,
     tails: TailCache,
-    assemblies: evaluate::SavedAssemblies,
+    genomes: genomes::Memory,
     pooled: Pooled,
 }
 
@@ -84,31 +84,42 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let set_aside = |reads| preflight::set_aside_memory(&member.team, &node.config, updates, reporter, reads);
     drop(set_aside(None)?);
     phases.enter(0, Phase::INGEST);
-    let (reads, head_start) = context.ingest().run(bindings, &mut cache.files, &cache.tails)?;
+    let (mut checkpoints, mut genomes) = (None, None);
+    let mut save_genomes = || {
+        let Some(spec) = spec.task.fasta().filter(|_| genomes.is_none()) else { return Ok(None) };
+        let opened = checkpoints.take().map_or_else(|| context.open_checkpoints(), Ok)?;
+        let (config, stamper, has_compared) = (&*node.config, node.stamper, &node.has_compared_assemblies);
+        let saver = Genomes { phases, config, spec, checkpoints: checkpoints.insert(opened), stamper, has_compared };
+        Ok(saver.save(&mut cache.genomes)?.map(|saved| genomes = Some(saved)).err())
+    };
+    let (mut reads, head_start) = context.ingest().run(bindings, &mut cache.files, &cache.tails, &mut save_genomes)?;
+    let (genomes, versions) = genomes.map(|it| (it.checkpoint, it.versions)).unzip();
+    reads.provenance.assemblies = versions.unwrap_or_default();
     reporter.have_all_reads();
     node.attempts.fetch_add(1, Relaxed);
     let reads = if spec.options.single { reads.unpaired() } else { reads };
     cache.pooled.tables.set_head_start(reads.manifest, head_start.filter(|_| !reads.is_unpaired));
     let _unforeseen = set_aside(Some(&reads))?;
-    let (saved_reads, checkpoints) = (context.saved_reads(&reads), context.open_checkpoints()?);
+    let (saved_reads, checkpoints) =
+        (context.saved_reads(&reads), checkpoints.map_or_else(|| context.open_checkpoints(), Ok)?);
     reporter.hand_over(true);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
     thresh_assembly::share_by_capacity(&untrimmed);
     let pooled = &mut cache.pooled;
-    let (stamper, has_compared) = (node.stamper, &node.has_compared_assemblies);
-    let reader = |spec| Evaluator { member, reporter, spec, stamper, has_compared };
+    let saved = || genomes.as_ref().expect("this task has genomes");
     match &spec.task {
         Task::Assemble | Task::AssembleAlong(_) => {}
         Task::Evaluate(spec) => {
+            let names = Vec::from_iter(spec.assemblies.iter().map(|path| path.display().to_string()));
             return finish(&publisher, || {
-                reader(spec).run(&publisher, &reads, &untrimmed, &pooled.tables, &mut cache.assemblies)
+                let (comparison, places) = thresh_evaluate::evaluate(&untrimmed, &pooled.tables, saved(), &names)?
+                    .map_err(|refusal| reporter.fail(Outcome::Refused(refusal)))?;
+                publisher.publish_evaluation(&reads, &names, &comparison, &places)
             });
         }
-        Task::Scaffold(OrderSpec { genomes, .. }) => {
+        Task::Scaffold(_) => {
             let split = SplitReads::new(&untrimmed)?;
-            return finish(&publisher, || {
-                chromosomes::scaffold(&publisher, &split.context(), &reader(genomes), &mut cache.assemblies, &reads)
-            });
+            return finish(&publisher, || chromosomes::scaffold(&publisher, &split.context(), saved(), &reads));
         }
         &Task::Count { max_count } => {
             return finish(&publisher, || tables::count(&publisher, &reads, &untrimmed, &pooled.tables, max_count));
@@ -131,19 +142,16 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
         serve_lookups(&node.query_index, member.view.epoch, &counted.as_ref().unwrap_or(&trimmed).context(), pooled)?;
     }
     finish(&publisher, || {
-        let finished = match thresh_assembly::are_hifi(&short) {
+        let assemble = || match thresh_assembly::are_hifi(&short) {
             true => thresh_assembly::assemble_hifi(&short)?
-                .map_err(|reason| publisher.fail_without_result(reads.summary.reads, reason.to_string()))?,
-            false => thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs)?,
+                .map_err(|reason| publisher.fail_without_result(reads.summary.reads, reason.to_string())),
+            false => thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs),
         };
-        let relative = spec.task.fasta().map(reader);
-        let ordered = chromosomes::of_assembly(
-            (&stages, &spec.task),
-            &finished,
-            relative.as_ref(),
-            &mut cache.assemblies,
-            &reads,
-        )?;
+        let order = |finished, key| {
+            chromosomes::of_assembly(&publisher, &stages, (&finished, key), genomes.as_ref()).map(|it| (finished, it))
+        };
+        let (finished, ordered) =
+            Stage::of_chains(&stages, "contigs", assemble).then_with_key("order", (), order).run()?;
         member.team.catch_up()?;
         publisher.publish(&reads, trimmed.trimming(), &finished, ordered.as_ref()).inspect(|_| pooled.pairs.clear())
     })

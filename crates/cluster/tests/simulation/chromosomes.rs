@@ -49,8 +49,7 @@ pub fn order_instead(workload: &mut Workload) {
         given.libraries.push(vec![Batch::from_pairs(pairs, true)]);
     }
     let mut paths = Vec::from_iter(given.relative.iter().map(|records| write_fasta("relative".into(), records)));
-    let genomes =
-        |assemblies: Vec<PathBuf>| EvaluationSpec { assemblies, batch_letters: pick(&BATCH_LETTERS), command: 0 };
+    let genomes = |assemblies: Vec<PathBuf>| EvaluationSpec { assemblies, batch_letters: pick(&BATCH_LETTERS) };
     let (has_hic, writes_contacts) = (libraries > 0, given.writes_contacts);
     let order = |paths| OrderSpec { genomes: genomes(paths), lacks_reads: !has_hic, writes_contacts };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();

@@ -21,7 +21,7 @@ pub fn evaluate_instead(workload: &mut Workload, faults: &mut [Fault]) {
         (0..).zip(&assemblies).map(|(number, it)| write_fasta(format!("assembly-{number}").into(), it)).collect();
     let spec = &mut workload.spec;
     spec.options = Options { ks: Vec::from_iter(k), min_count, unitigs: true, trim: false, ..Options::DEFAULT };
-    spec.task = Task::Evaluate(EvaluationSpec { assemblies: paths, batch_letters: pick(&[20, 150, 5000]), command: 0 });
+    spec.task = Task::Evaluate(EvaluationSpec { assemblies: paths, batch_letters: pick(&[20, 150, 5000]) });
     spec.serve = false;
     workload.evaluation = Some(thresh_reference::evaluate(&workload.reads, &assemblies, &workload.spec.options));
     for fault in faults {

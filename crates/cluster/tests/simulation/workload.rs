@@ -319,6 +319,7 @@ impl Workload {
             cram_reference: None,
             first_out: None,
             objection: None,
+            may_lack_genomes: false,
             real_out: 0,
             streams_of_results: Default::default(),
             resumed: None,

@@ -6,6 +6,8 @@ use anyhow::{Result, bail, ensure};
 use clap::builder::ArgPredicate;
 use clap::{ArgGroup, Args};
 
+use thresh_files::out::{self, SIZES};
+
 use super::scaffold::USUAL_PREFIX;
 use super::tables::{USUAL_K, USUAL_MAX_COUNT, USUAL_MIN_COUNT};
 use super::{Assembly, Count, Evaluate, Job, Matrix, Scaffold};
@@ -49,12 +51,16 @@ impl Check {
         if assembly.is_empty() && !count && samples.is_none() {
             return job.of_assembly();
         }
+        let names_no_reads = job.assembly.given_paths().next().is_none();
         let Job {
             assembly: Assembly { files, out, k, min_count, genome_size, force, evidence, prefix, .. },
             cluster,
             ..
         } = job;
-        if evidence.is_given() {
+        // A host of `--peers` need name none of the Hi-C.
+        let holds_scaffolds = || out::kind_of(&out::held_names(&out)) == out::kind_of(&[SIZES]);
+        if evidence.is_given() || cluster.peers.is_some() && names_no_reads && !assembly.is_empty() && holds_scaffolds()
+        {
             let Ok([assembly]) = <[_; 1]>::try_from(assembly) else {
                 bail!("`scaffold` takes one --assembly; give that")
             };

@@ -332,7 +332,7 @@ pub struct Evaluate {
 
     // As for an assembly, it saves clearing OUT by hand, and there is no gain to measure. It is off so that a mistaken
     // command costs no result. Turn it on to evaluate again into the same OUT. See journal/users-files.md.
-    /// Replace a finished evaluation (not under --peers), and start afresh if an interrupted job had other reads.
+    /// Replace a finished evaluation, and start afresh if an interrupted job had other reads.
     /// That job's saved reads are kept if their source is gone or has changed
     #[arg(long)]
     force: bool,

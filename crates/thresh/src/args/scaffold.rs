@@ -62,7 +62,7 @@ pub struct Scaffold {
 
     // As for an assembly, it saves clearing OUT by hand, and there is no gain to measure. It is off so that a mistaken
     // command costs no result. Turn it on to scaffold again into the same OUT. See journal/users-files.md.
-    /// Replace finished scaffolds (not under --peers), and start afresh if an interrupted job had other reads
+    /// Replace finished scaffolds, and start afresh if an interrupted job had other reads
     #[arg(long)]
     pub(super) force: bool,
 

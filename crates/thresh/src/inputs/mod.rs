@@ -292,8 +292,8 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
     warnings.into_iter().map(|it| Code::UnpairedReads.saying(it)).collect()
 }
 
-/// Refuses an assembly or a relative that is plainly unusable, before any reads are read. Under `--peers` it may be on
-/// another host.
+/// Refuses an assembly or a relative that is plainly unusable, before any reads are read. One that is gone may be on
+/// another host, or saved.
 pub fn check_assemblies(job: &Job) -> Result<()> {
     if let Task::Matrix(panel) = &job.task {
         look_at_each(&panel.files(), |file| thresh_files::heed_mode(file));
@@ -303,7 +303,7 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
     for path in job.task.genomes() {
         let _look = Look::at_input(path);
         thresh_files::parts::files_of(path).iter().for_each(|file| thresh_files::heed_mode(file));
-        if is_gone(path) && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
+        if is_gone(path) {
             continue;
         }
         let is_pipe = is_pipe(path).with_context(|| format!("cannot read {}; check the path", path.display()))?;
@@ -319,6 +319,15 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
     let files: Vec<_> = job.task.genomes().iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
     ensure!(files.len() < 2 || files[0] != files[1], "{} is given twice; name it once", files[0].display());
     crate::inputs::stray_assembly::ensure_none(job)
+}
+
+/// Refuses an assembly or a relative that this host does not find.
+pub fn ensure_genomes_are_here(job: &Job) -> Result<()> {
+    for path in job.task.genomes().iter().filter(|it| thresh_files::parts::locate(it).is_none()) {
+        let _look = Look::at_input(path);
+        thresh_reads::look_at(path).with_context(|| format!("cannot read {}; check the path", path.display()))?;
+    }
+    Ok(())
 }
 
 /// Makes ready for the first look at the inputs.

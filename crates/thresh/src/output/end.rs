@@ -65,8 +65,15 @@ impl End {
         let assemblies = job.task.genomes().iter().cloned().zip(success.assemblies.clone());
         for (path, evaluated) in assemblies.filter(|_| !self.has_compared_assemblies) {
             ensure_used(&path.display().to_string(), success, job, move |advance| {
-                let Some((own, _)) = AssemblyVersion::find(&path, Stamp::of)? else { return Ok(true) };
-                Ok(own.is_among(&evaluated, &path, advance)?)
+                let own = match AssemblyVersion::find(&path, Stamp::of) {
+                    Err(_) if crate::inputs::is_gone(&path) => None,
+                    own => own?,
+                };
+                let goes_on = || {
+                    advance();
+                    true
+                };
+                Ok(own.map_or(Ok(true), |(own, _)| own.is_among(&evaluated, &path, goes_on))?)
             })?;
         }
         into_result(job, self.outcome)

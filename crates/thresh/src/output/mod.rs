@@ -46,7 +46,6 @@ pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>>
     let optional = job.cluster.parts.then_some(MANIFEST).into_iter().chain(job.cluster.steps.then_some(STEPS));
     let (small_files, inputs) = match &job.task {
         Task::Assemble | Task::AssembleAlong(_) => {
-            ensure_replaceable_by_peers(job, own)?;
             return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(optional), may_be_own);
         }
         Task::Evaluate(spec) => {
@@ -59,22 +58,7 @@ pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>>
     let (folder, files) = (&job.assembly.out, job.task.large_files(&job.options()?));
     let has_contigs = out::replaceable(folder)?.iter().any(|path| path.to_string_lossy().ends_with(CONTIGS));
     ensure_same_kind(folder, &if has_contigs { vec![CONTIGS.to_owned()] } else { out::held_names(folder) }, &files)?;
-    ensure_replaceable_by_peers(job, own)?;
     check(&job.assembly, files.into_iter().chain(small_files).chain(optional), &inputs, may_be_own)
-}
-
-/// The commands of `--peers` cannot tell a result of their FASTA files from one of earlier files at the same paths.
-fn ensure_replaceable_by_peers(job: &Job, own: Option<u64>) -> Result<()> {
-    let folder = &job.assembly.out;
-    ensure!(
-        job.task.genomes().is_empty()
-            || job.cluster.peers.is_none()
-            || out::held(folder)?.is_none_or(|id| own == Some(id)),
-        "{} holds a finished {}, which is not replaced under --peers; choose another OUT",
-        folder.display(),
-        out::kind_of(&out::held_names(folder)),
-    );
-    Ok(())
 }
 
 /// Notes that the name or the id of this command no longer vouches for the result in OUT, if that `is_meant`. The command may
@@ -275,8 +259,9 @@ pub fn check_vouched_result(job: &Job, is_vouched_for: bool) -> Result<()> {
 
     let began = serde_json::from_value(found["began"].clone()).unwrap_or(SystemTime::UNIX_EPOCH);
     // What cannot be compared, the user has to vouch for. A Slurm job cannot, since it may assemble many samples.
+    let unsure_genome = compare_assemblies(&reads.assemblies, began, job)?;
     let unsure = compare_files(&reads.files, job)?.or(reads.streams.first().map(|name| format!("`{name}`")));
-    let Some(unsure) = unsure.or(compare_assemblies(&reads.assemblies, began, job)?) else { return Ok(()) };
+    let Some(unsure) = unsure.or(unsure_genome) else { return Ok(()) };
     let doubt = format!(
         "cannot tell whether {place} is of these inputs, since {unsure} was a pipe or a stream, is gone, or is another node's"
     );
@@ -327,7 +312,7 @@ fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
     Ok(unsure)
 }
 
-/// Fails unless each evaluated assembly that this host sees is known to be the one that was read. Gives the name of one
+/// Fails unless each assembly or relative that this host sees is known to be the one that was read. Gives the name of one
 /// that it does not see whole, if there is any.
 fn compare_assemblies(
     versions: &[BTreeSet<AssemblyVersion>],
@@ -338,14 +323,16 @@ fn compare_assemblies(
     for (path, versions) in job.task.genomes().iter().zip(versions) {
         let name = path.display();
         let unreadable = || format!("cannot read {name}; check the path");
-        let found = AssemblyVersion::find(path, Stamp::of).with_context(unreadable)?;
+        let found = match AssemblyVersion::find(path, Stamp::of) {
+            Err(_) if inputs::is_gone(path) => None,
+            found => found.with_context(unreadable)?,
+        };
         if let Some((version, _)) = &found {
             // The version of parts is only that of their manifest.
-            let is_same = version.is_among(versions, path, || ()).with_context(unreadable)?
+            let is_same = version.is_among(versions, path, || true)?
                 && (matches!(version, AssemblyVersion::File(_))
                     || thresh_files::parts::are_sound(path, evaluated).with_context(unreadable)?);
-            let advice = if job.task.evaluated().is_empty() { "read; run the job" } else { "evaluated; evaluate it" };
-            ensure!(is_same, "{name} has been changed, touched or replaced since it was {advice} again");
+            ensure!(is_same, "{name} has been changed since it was read; run the job again");
         }
         if found.is_none_or(|(_, files)| files.contains(&None)) {
             unsure = Some(name.to_string());

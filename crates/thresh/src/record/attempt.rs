@@ -7,11 +7,11 @@
 //! 5. [`Cleanup::run`] deals with the state at the end.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use thresh_cluster::{BEFORE_READER, Config, Declared, SourceKind};
+use thresh_cluster::{BEFORE_READER, Config, Declared, SourceKind, Task};
 use thresh_files::MarkedFolder;
 
 use super::decide::{self, Command, Decision, Inputs, decide};
@@ -59,7 +59,7 @@ impl Claims {
             };
             Some(Found::all(job, &identity, Some(&state()?), scope).ok()?.iter().any(may_have_published))
         };
-        let in_the_way = in_the_way.filter(|_| !job.assembly.force || !job.task.genomes().is_empty());
+        let in_the_way = in_the_way.filter(|_| !job.assembly.force);
         let published = in_the_way.filter(|result| unless_hung(job, || is_own(result)) == Some(true));
         Ok(Self { forfeited: output::check_for_resumed_job(job, published)?, published })
     }
@@ -117,9 +117,17 @@ impl<'a> Survey<'a> {
 
     /// Decides what a job of so many nodes does with the inputs that this `host` sees. It may fail with a [`Refusal`].
     pub fn attempt(&self, nodes: usize, host: &str) -> Result<Attempt> {
-        if let Some(other) = self.meant().filter(|it| !self.job.task.has_reads() && !it.record.inputs.is_empty()) {
-            let place = other.path.display();
-            bail!(Refusal(format!("{place} is of a job with reads; give this one another --state-dir or --job-name")));
+        let may_replace =
+            matches!(self.job.task, Task::Scaffold(_)) && self.command.identity.launcher != Launcher::Peers;
+        let has_reads = |it: &&Found| !(it.record.inputs.is_empty() || may_replace && self.command.force);
+        if let Some(other) = self.meant().filter(|_| !self.job.task.has_reads()).filter(has_reads) {
+            let (place, or) = (other.path.display(), if may_replace { ", or start afresh with --force" } else { "" });
+            bail!(Refusal(format!(
+                "{place} is of a job with reads; give this one another --state-dir or --job-name{or}"
+            )));
+        }
+        if self.command.identity.launcher != Launcher::Peers && !self.may_lack_genomes(self.meant()) {
+            inputs::ensure_genomes_are_here(self.job)?;
         }
         // A file that is gone would be refused first, though another host may have saved it.
         if self.meant().is_none()
@@ -162,6 +170,16 @@ impl<'a> Survey<'a> {
             Decision::Begin => Ok(self.attempt_with(None, nodes, declared, pipes)),
             Decision::Refuse(reason) => bail!(Refusal(reason)),
         }
+    }
+
+    /// See [`Config::may_lack_genomes`]. As for reads, that takes the user's word, or else the command that has begun the job and not finished it.
+    fn may_lack_genomes(&self, resumed: Option<&Found>) -> bool {
+        let Some(Found { record, .. }) = resumed else { return false };
+        let leads_as_at_first = |first: &BTreeSet<u64>| leads_of(self.job.task.genomes()).is_subset(first);
+        self.command.use_saved_pipes
+            || record.command == Some(self.command.identity.command)
+                && record.milestone != Milestone::Kept
+                && record.first_links.as_ref().is_some_and(leads_as_at_first)
     }
 
     /// Resumes this job, or begins one, since the tasks of `srun` have so decided between them.
@@ -213,7 +231,7 @@ impl<'a> Survey<'a> {
         let (began_with, sources) = earlier.map(|it| (&it.record.inputs[..], it.sources())).unwrap_or_default();
         let is_saved = |stream: &str| sources.iter().any(|it| it.closed.is_some() && it.declared.name == stream);
         let (declared, pipes) = inputs::declare(self.job, began_with, is_saved, &reader, host)?;
-        ensure_none_in_state(&declared, &self.job.assembly.out)?;
+        ensure_none_in_state(&declared, self.job)?;
         if self.command.identity.launcher != Launcher::Peers && self.job.task.has_reads() {
             inputs::ensure_any(&declared)?;
         }
@@ -225,7 +243,8 @@ impl<'a> Survey<'a> {
         let fresh = identity.record(last.map_or(0, |it| it + 1), Some(nodes), inputs.clone());
         let first_results = Some(Vec::from_iter(self.command.receipts.iter().map(|it| it.id)));
         let slurm_job = crate::host::allocation::variable("SLURM_JOB_ID");
-        let first_links = self.job.assembly.paths().ok().map(|paths| &links_to(&paths) | &queries_of(&paths));
+        let first_links =
+            self.job.assembly.paths().ok().map(|paths| leads_of(&[&paths, self.job.task.genomes()].concat()));
         let fresh = Record { earlier_jobs: self.finished_jobs(), first_results, first_links, slurm_job, ..fresh };
         let record = match resumed.map(|it| it.record.clone()) {
             Some(record) if self.command.folder.is_some() => Record { command: fresh.command, ..record },
@@ -241,6 +260,7 @@ impl<'a> Survey<'a> {
             (None, Scope::Node(node)) => self.state.free_folder(identity.folder_id(0), node).id,
             (None, _) => identity.folder_id(thresh_files::unique_number()),
         };
+        let may_lack_genomes = self.may_lack_genomes(resumed);
         let (resumed, keep_state) = (resumed.cloned(), self.job.cluster.keep_state);
         // Streams are the reads of the command under which they are closed.
         let takes_over = resumed.as_ref().is_some_and(|it| {
@@ -254,7 +274,15 @@ impl<'a> Survey<'a> {
         let objection = resumed.as_ref().filter(|_| identity.launcher == Launcher::Peers);
         let objection = objection.and_then(|job| decide::doubt_of(&self.command, job, "a file that no host finds"));
         let placement = Placement { id, identity, record, fresh, keep_state, takes_over };
-        Attempt { inputs, pipes, placement, resumed, objection, earlier: self.jobs.iter().map(|it| it.id).collect() }
+        Attempt {
+            inputs,
+            pipes,
+            placement,
+            resumed,
+            objection,
+            may_lack_genomes,
+            earlier: self.jobs.iter().map(|it| it.id).collect(),
+        }
     }
 }
 
@@ -266,6 +294,7 @@ pub struct Attempt {
     pub resumed: Option<Found>,
     /// See [`Config::objection`].
     objection: Option<String>,
+    may_lack_genomes: bool,
     /// See [`Cleanup::earlier`].
     earlier: BTreeSet<u64>,
 }
@@ -280,7 +309,7 @@ impl Attempt {
         }
         let config = setup::configure(job, peers, self.inputs.clone(), identity.mark().job, resources)?;
         let mut config = Config { forfeited: claims.forfeited, published: claims.published, ..config };
-        config.objection.clone_from(&self.objection);
+        (config.objection, config.may_lack_genomes) = (self.objection.clone(), self.may_lack_genomes);
         config.resumed =
             self.resumed.as_ref().and_then(|it| Some((it.manifests.first()?.id, keeping(&it.record, identity))));
         // A name does not vouch for the closed streams of another command, since it may be used again for the next sample.
@@ -328,6 +357,11 @@ impl Attempt {
     }
 }
 
+/// What else than their names says where these paths lead.
+fn leads_of(paths: &[PathBuf]) -> BTreeSet<u64> {
+    &links_to(paths) | &queries_of(paths)
+}
+
 /// Whether a task of `srun` with this command has begun to delete the folder. Its manifests may have gone already.
 fn is_clearing_task(record: &Record, identity: &Identity) -> bool {
     record.launcher.home().is_some()
@@ -335,19 +369,20 @@ fn is_clearing_task(record: &Record, identity: &Identity) -> bool {
         && record.taken_up_by == Some(identity.command)
 }
 
-fn ensure_none_in_state(inputs: &[Declared], out: &Path) -> Result<()> {
+fn ensure_none_in_state(inputs: &[Declared], job: &Job) -> Result<()> {
+    let (out, genomes) = (&job.assembly.out, job.task.genomes().iter().map(Path::new));
     let is_marked = |folder: &Path| MarkedFolder::at(folder.to_owned()).seems_marked();
     ensure!(!is_marked(out), "{} is a node's state folder; choose another OUT", out.display());
     let files =
         inputs.iter().filter(|input| matches!(input.kind, SourceKind::File(_))).flat_map(|it| it.files().into_files());
-    let files = files.map(Path::new).filter(|path| !thresh_reads::is_hung(path));
+    let files = files.map(Path::new).chain(genomes).filter(|path| !thresh_reads::is_hung(path));
     // A file that is no link is in the folder that its path names, and thousands may share that.
     let place_of = |path: &&Path| {
         Some(if path.is_symlink() { path.canonicalize().ok()?.parent()?.to_owned() } else { path.parent()?.to_owned() })
     };
     let places = BTreeSet::from_iter(look_at_each(&Vec::from_iter(files), place_of).into_iter().flatten());
     for folder in places.iter().filter_map(|it| it.canonicalize().ok()) {
-        ensure!(!is_marked(&folder), "{} is a node's state folder; move the reads out of it", folder.display());
+        ensure!(!is_marked(&folder), "{} is a node's state folder; move the inputs out of it", folder.display());
     }
     Ok(())
 }

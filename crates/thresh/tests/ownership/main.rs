@@ -5,6 +5,7 @@ mod common;
 
 mod ended_jobs;
 mod filesystems;
+mod genomes;
 mod kept_reads;
 mod leftovers;
 mod named_reads;

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::time::SystemTime;
 
+use crate::common::layout::edit_record;
 use crate::common::{Running, Sandbox, codes};
 
 const OPTIONS: &str = "-k 21 --min-count 1 --unitigs -t 1";
@@ -84,4 +85,29 @@ fn a_local_job_waits_for_a_killed_node_that_is_slow_to_end() {
     std::thread::sleep(std::time::Duration::from_secs(5));
     drop(dying);
     assert!(job.0.wait().unwrap().success() && !sandbox.logs().contains("is in use"));
+}
+
+#[test]
+fn a_job_whose_mates_an_earlier_release_took_for_single_reads_starts_afresh() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile haploid --genome-size 30k").join(" ");
+    sandbox.run(&format!("assemble -t 2 --single --keep-state --state-dir s -o first {reads}"));
+    for folder in sandbox.node_folders("s") {
+        let record = fs::read_to_string(folder.join("record.json")).unwrap();
+        let record = record.replace(r#""ignores_mates":true"#, r#""ignores_mates":false"#);
+        edit_record(&folder, "inputs", serde_json::from_str::<serde_json::Value>(&record).unwrap()["inputs"].take());
+    }
+    sandbox.run(&format!("assemble -t 2 --state-dir s -o out {reads}"));
+    sandbox.run(&format!("reference -t 2 -o expected {reads}"));
+    sandbox.assert_same("out", "expected", "with pairs");
+}
+
+#[test]
+fn a_result_of_kept_reads_replaces_every_file_of_the_last() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    for steps in ["--steps", "", "--steps"] {
+        sandbox.run(&format!("assemble {OPTIONS} --keep-state --force -o out 0.fq {steps}"));
+        assert_eq!(sandbox.path("out/steps.tsv").exists(), !steps.is_empty());
+    }
 }

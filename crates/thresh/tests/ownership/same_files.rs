@@ -6,10 +6,11 @@ use std::os::unix::fs::symlink;
 use std::process::Stdio;
 use std::time::SystemTime;
 
+use rustix::process::{Pid, Signal, kill_process};
 use thresh_reads::Stamp;
 
 use crate::common::alignments::samtools;
-use crate::common::{Sandbox, gzip, peer_addresses, random_letters};
+use crate::common::{Running, Sandbox, gzip, peer_addresses, random_letters};
 
 const EXACT: &str = "-k 21 --min-count 1 --unitigs -t 2";
 const KEPT: &str = "--nodes 2 --batch-size 16K --keep-state --state-dir kept";
@@ -496,16 +497,23 @@ fn parts_are_not_evaluated_in_place_of_an_assembly_that_cannot_be_read() {
     sandbox.write("reads.fq", reads(1));
     sandbox.run(&format!("assemble {EXACT} --nodes 2 --parts -o parts reads.fq"));
     sandbox.write("parts/contigs.fa", ">other\nACGT\n");
-    let evaluate = "evaluate -t 2 -k 21 --nodes 2 --assembly parts/contigs.fa -o out";
-    let mut job = sandbox.start_logged(&format!("{evaluate} --stream reads"), "log");
-    sandbox.wait_for_members("-o out", 2);
+    let (evaluate, peers) = ("evaluate -t 2 -k 21 --assembly parts/contigs.fa reads.fq", peer_addresses(2).join(","));
+    // Each command passes its own look at the file, and they form a team only once that cannot be read.
+    let start = |rank| {
+        let contact = format!("--peers {peers} --rank {rank} --job-name s --secret-file secret --state-dir s{rank}");
+        let node = sandbox.start(&format!("{evaluate} -o out {contact}"));
+        crate::common::until("it has begun", || !sandbox.node_folders(&format!("s{rank}")).is_empty());
+        node
+    };
+    let signal = |node: &Running, signal| kill_process(Pid::from_child(&node.0), signal).unwrap();
+    let first = start(0);
+    signal(&first, Signal::STOP);
+    let second = start(1);
     make_unreadable(&sandbox, "parts/contigs.fa");
-    sandbox.run("submit -o out --stream reads reads.fq");
-    crate::common::until("the job to pause", || {
-        assert!(job.0.try_wait().unwrap().is_none(), "the job has ended");
-        sandbox.status("-o out").is_some_and(|status| status["pause"].to_string().contains("no node can read"))
-    });
-    assert_fails(&sandbox, &format!("{evaluate}2 reads.fq"), "cannot read");
+    signal(&first, Signal::CONT);
+    assert_eq!(crate::common::codes(vec![first, second]), [1; 2]);
+    assert!(sandbox.logs().contains("no node can read"));
+    assert_fails(&sandbox, &format!("{evaluate} --nodes 2 -o out2"), "cannot read");
 }
 
 #[test]

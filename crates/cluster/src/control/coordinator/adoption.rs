@@ -390,8 +390,19 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
     let is_meant = |source: &Source, hello: &Hello| {
         hello.means_saved_streams || hello.inputs.iter().any(|input| input.name == source.declared.name)
     };
-    // Nodes that are said to be gone keep the reads that they began with, unless the rest have gone on to another OUT.
     let is_in_place = roster.followers.iter().all(|(&node, it)| !it.has_other_out(node, manifest));
+    // A node that names nothing may replace a lost one. If all do so for a new result, nothing says that they mean the old reads.
+    let means_none = |it: &Follower| it.hello.inputs.is_empty() && !it.hello.means_saved_streams;
+    let is_new_result = own_inputs && (is_kept || !is_in_place) && roster.unheard_commands().is_none();
+    if let Some(source) =
+        manifest.sources.first().filter(|_| is_new_result && roster.followers.values().all(means_none))
+    {
+        return Ok(Command::End(Outcome::Refused(format!(
+            "a job of this name has saved {source}, which no node names; add --use-saved-pipes to use that, or give every \
+             node another --job-name"
+        ))));
+    }
+    // Nodes that are said to be gone keep the reads that they began with, unless the rest have gone on to another OUT.
     let gone =
         if is_in_place && succession::unaccounted_for(roster).is_empty() { roster.unheard_nodes() } else { Vec::new() };
     let of_gone =

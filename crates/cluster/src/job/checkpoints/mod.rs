@@ -19,7 +19,7 @@
 //!   version alone says what a checkpoint holds.
 //! - An earlier checkpoint is deleted only after every portion of its replacement has all of its copies.
 //! - Everything in a checkpoint can be computed again from the saved reads. So checkpoints are not synced, and losing
-//!   one costs only time.
+//!   one costs only time. That of an input is like the batches of a file instead: it is synced behind the work, and losing it takes that file.
 
 mod copies;
 mod file;
@@ -180,7 +180,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let Some(mut found) = self.on_disk.lock().get(&key).cloned().flatten() else { return Ok(None) };
         let copies = if self.member.is_under_churn { self.copies(role) } else { self.member.copies };
         if !self.has_copies(&found, copies) {
-            let is_urgent = role == Role::Replacement && !self.has_copies(&found, 2);
+            let is_urgent = role == Role::Input || role == Role::Replacement && !self.has_copies(&found, 2);
             let (sending, team) = (self.restore_copies(key, &mut found, copies)?, self.member.team.clone());
             self.on_disk.lock().insert(key, Some(found.clone()));
             // A copy that cannot be sent is left to the next team.
@@ -192,7 +192,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
                 });
             }
         }
-        if found.version == SUMMARY_ONLY || role == Role::Supplement {
+        if found.version == SUMMARY_ONLY || role != Role::Replacement {
             self.in_use.lock().insert(key);
         } else {
             // The team that saved it may have been interrupted before it could do this.
@@ -212,13 +212,22 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let (key, team) = (key_on_disk(key, role), &*self.member.team);
         let version = hash_of(&(key, self.latest_version.load(Relaxed)));
         self.latest_version.store(version, Relaxed);
+        let keepers = if role == Role::Input { self.member.keepers() } else { Vec::from_iter(0..team.size()) };
         let (numbers, description) =
-            (portions.numbers(team), Description { writers: team.size(), summary: summary.into() });
+            (portions.numbers(team), Description { writers: keepers.len(), summary: summary.into() });
+        if !keepers.contains(&team.rank()) {
+            assert!(numbers.is_empty(), "a supplier is given no portions");
+            self.in_use.lock().insert(key);
+            self.replace_others((key, version), &[role], Urgency::Now, async { Ok(()) })?;
+            return Ok(Held::saved(version, description, BTreeMap::new()).into_checkpoint());
+        }
         let writer = self.create(key, version, &description, numbers.len())?;
-        let is_in_use = |it: &u64| *it != key && role_of(*it) == Role::Replacement && self.in_use.lock().contains(it);
+        let is_in_use = |it: &u64| *it != key && role_of(*it) != Role::Supplement && self.in_use.lock().contains(it);
         let replaces_any = role == Role::Replacement && !self.on_disk.lock().keys().all(is_in_use);
         let urgency = if replaces_any { Urgency::High } else { Urgency::Low };
-        let leisure = (!self.member.is_under_churn).then(|| team.leisure(urgency, TIME_AT_LEISURE));
+        let urgency = if role == Role::Input { Urgency::Now } else { urgency };
+        let is_at_leisure = !self.member.is_under_churn && role != Role::Input;
+        let leisure = is_at_leisure.then(|| team.leisure(urgency, TIME_AT_LEISURE));
         self.incoming.open((key, version), writer.clone(), team.interrupter(), leisure.clone());
 
         let tally = Tally { rank: team.rank(), portions: numbers.len() }.number();
@@ -233,6 +242,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
             let targets = placement.first_targets(copies, turn);
             lacking.extend(targets.into_iter().map(|rank| (rank, *number, record.clone())));
         }
+        lacking.retain(|(rank, ..)| keepers.binary_search(rank).is_ok());
         let windows = if replaces_any { (team.pool().limit() / POOL_PER_WINDOW).clamp(1, MOST_WINDOWS) } else { 1 };
         let pace = (leisure, windows as usize);
         let sending = copies::send(self.replicator.clone(), self.scheduler.clone(), (key, version), lacking, pace);
@@ -241,7 +251,10 @@ impl Checkpoints for DiskCheckpoints<'_> {
         self.on_disk.lock().insert(key, Some(saved.clone()));
         let replaced: &[Role] = if role == Role::Replacement {
             self.in_use.lock().retain(|&key| role_of(key) != Role::Supplement);
-            &[Role::Replacement, Role::Supplement]
+            &[Role::Replacement, Role::Supplement, Role::Input]
+        } else if role == Role::Input {
+            self.in_use.lock().insert(key);
+            &[Role::Input]
         } else {
             // A job saves its supplements in order, so those that it has not used by now are of no use to it. Under churn it
             // may be filling a gap before them.
@@ -261,12 +274,18 @@ impl Checkpoints for DiskCheckpoints<'_> {
     }
 }
 
-/// Another build of thresh may assemble differently, so it must not find this build's checkpoints. The lowest bit
-/// tells the role.
+/// Syncs this node's files of the checkpoint of an input. It blocks.
+pub(super) fn sync_inputs(disk: &dyn Disk) -> std::io::Result<()> {
+    let names = Name::list(disk)?.into_iter().filter(|it| role_of(it.key) == Role::Input);
+    names.into_iter().try_for_each(|name| disk.open(&name.text())?.sync()).and_then(|()| disk.sync())
+}
+
+/// Another build of thresh may assemble differently, so it must not find this build's checkpoints. The lowest two bits
+/// tell the role.
 fn key_on_disk(key: u64, role: Role) -> u64 {
-    hash_of(&(version(), key)) << 1 | u64::from(role == Role::Supplement)
+    hash_of(&(version(), key)) << 2 | role as u64
 }
 
 fn role_of(key_on_disk: u64) -> Role {
-    if key_on_disk & 1 == 1 { Role::Supplement } else { Role::Replacement }
+    [Role::Replacement, Role::Supplement, Role::Input, Role::Supplement][key_on_disk as usize % 4]
 }

@@ -118,6 +118,12 @@ impl Member {
         ranks_of(&self.view.suppliers, &self.nodes)
     }
 
+    /// The other ranks, or all if there are no others.
+    pub fn keepers(&self) -> Vec<usize> {
+        let (suppliers, size) = (self.suppliers(), self.nodes.len());
+        Vec::from_iter((0..size).filter(|rank| !suppliers.contains(rank) || suppliers.len() == size))
+    }
+
     /// Whether the job has two hosts, and this team has one.
     pub fn lacks_second_host(&self) -> bool {
         self.view.spans_hosts() && !Location::span_hosts(&self.locations)

@@ -54,7 +54,7 @@ use crate::config::Config;
 use crate::control::manifest::ManifestFile;
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member};
-use crate::platform::Observer;
+use crate::platform::{Disk, Observer};
 use crate::protocol::messages::{JobUpdate, State};
 use crate::provenance::ComparedFiles;
 use crate::source::{Declared, Source, SourceId, SourceKind, hash_of};
@@ -92,18 +92,22 @@ pub(super) struct Ingest<'a> {
     pub submit_handler: &'a watch::Sender<Option<Arc<SubmitHandler>>>,
     pub reporter: &'a Reporter,
     pub observer: &'a dyn Observer,
-    pub scheduler: &'a dyn Scheduler,
+    pub scheduler: &'a Arc<dyn Scheduler>,
+    pub disk: &'a Arc<dyn Disk>,
     pub stamper: Stamper,
     pub compared_files: &'a Mutex<ComparedFiles>,
 }
 
 impl Ingest<'_> {
     /// Returns once every source is complete, however long that takes. The whole team must call this.
+    ///
+    /// It calls `save_genomes` before it reads any file, and again for as long as that says what it lacks. Clients are served meanwhile.
     pub fn run(
         &self,
         bindings: StreamBindings,
         cache: &mut FileCache,
         tails: &TailCache,
+        save_genomes: &mut dyn FnMut() -> Result<Option<String>>,
     ) -> Result<(Reads, Option<HeadStart>)> {
         let (mut files, mut bindings, mut is_checked) = (self.config.inputs.clone(), Some(bindings), false);
         let team = &*self.member.team;
@@ -168,6 +172,7 @@ impl Ingest<'_> {
                 compared.extend(complete().map(|(source, _)| source.id));
                 let seen = complete().filter(|(_, it)| it.is_seen_by(team.rank()));
                 self.compared_files.lock().extend(seen.filter_map(|(source, it)| read_lane(source, it, &reconciled)));
+                ambiguity = ambiguity.or(save_genomes()?);
                 if is_complete && ambiguity.is_none() {
                     let digest = hash_of(&reconciled.totals.checksums);
                     if !reconciled.totals.without_overlaps.contains(&digest) {
@@ -199,7 +204,7 @@ impl Ingest<'_> {
                     config: self.config,
                     reporter: self.reporter,
                     observer: self.observer,
-                    scheduler: self.scheduler,
+                    scheduler: &**self.scheduler,
                     whole: self.whole_reader(),
                     sources: &sources,
                     inventories: &inventories,

@@ -37,6 +37,11 @@ pub(in crate::job) struct Reads {
 }
 
 impl Reads {
+    /// Tells apart the results that a job makes with the same options. A genome may have been replaced since the last, or thresh upgraded.
+    pub fn origin_of_results(&self) -> u64 {
+        hash_of(&(self.manifest, self.provenance.contents(), crate::version::version()))
+    }
+
     /// The number of each batch that this member holds.
     pub fn held_numbers(&self) -> BTreeMap<BatchId, usize> {
         self.to_scan.iter().chain(self.to_assist.iter().map(|it| &it.0)).map(|it| (it.id, it.number)).collect()

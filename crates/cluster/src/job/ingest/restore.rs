@@ -8,6 +8,7 @@ use thresh_exchange::Result;
 
 use super::Ingest;
 use super::reconcile::Lacking;
+use crate::job::checkpoints::sync_inputs;
 use crate::store::Store;
 use crate::store::replicator::{Replicator, at_once_in_background};
 
@@ -19,7 +20,8 @@ impl Ingest<'_> {
     pub(super) fn finish_saving(&self, lacking: Vec<Lacking>, targets: BTreeSet<usize>, bytes: u64) {
         let (store, replicator) = (self.store.clone(), self.replicator.clone());
         let (team, reporter) = (self.member.team.clone(), self.reporter.clone());
-        let at_once = at_once_in_background(bytes);
+        let (at_once, scheduler) = (at_once_in_background(bytes), self.scheduler.clone());
+        let disk_of_genomes = self.config.spec.task.fasta().map(|_| self.disk.clone());
         self.member.team.spawn(async move {
             let restore = |lacking| restore(store.clone(), replicator.clone(), lacking);
             let sending = stream::iter(lacking).map(Ok).try_for_each_concurrent(at_once, restore);
@@ -29,7 +31,13 @@ impl Ingest<'_> {
                     tokio::select! { biased; done = restoring => done, cause = team.interruption() => Err(cause) };
                 restored.map_err(|cause| team.interrupter().interrupt(cause))
             };
-            if let (Ok(()), Ok(())) = tokio::join!(biased; restored, store.sync()) {
+            let synced = async {
+                if let Some(disk) = disk_of_genomes {
+                    scheduler.offload(move || sync_inputs(&*disk)).await?;
+                }
+                store.sync().await
+            };
+            if let (Ok(()), Ok(())) = tokio::join!(biased; restored, synced) {
                 reporter.all_saved();
             }
         });

@@ -9,7 +9,6 @@ use thresh_rules::warning::Warning;
 
 use super::{Folders, Publisher, SmallFiles};
 use crate::job::ingest::Reads;
-use crate::provenance::Provenance;
 
 /// What has come of ordering some contigs.
 pub(in crate::job) struct Ordered {
@@ -17,8 +16,6 @@ pub(in crate::job) struct Ordered {
     pub scaffolds: Option<Scaffolds>,
     pub report: Chromosomes,
     pub warnings: Vec<Warning>,
-    /// That of the reads, with the versions of the FASTA files.
-    pub provenance: Provenance,
 }
 
 /// This member's range of each file of some scaffolds, with its name.
@@ -45,7 +42,7 @@ impl Publisher<'_> {
             steps,
             summary: record.summary(),
             warnings: record.warnings,
-            provenance: &ordered.provenance,
+            provenance: &reads.provenance,
         };
         self.put_in_place((&drafts, &folders), &manifest, &small, reads)
     }

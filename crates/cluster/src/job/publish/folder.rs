@@ -71,7 +71,7 @@ impl OutFolder<'_> {
     ) -> Result<()> {
         let (team, config) = (&*self.member.team, self.config);
         let (rank, parts) = (team.rank(), config.spec.parts);
-        let forfeited = out::forfeited(config, self.updates.key());
+        let forfeited = config.forfeited;
         let publishes = rank == 0 || parts && folders.is_publisher(rank) || folders.further.contains(&rank);
         // An older assembly must not stay in another folder, to be taken for this one.
         let changes_folder = publishes || folders.is_publisher(rank) && forfeited.is_some();

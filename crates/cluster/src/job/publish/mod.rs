@@ -47,7 +47,6 @@ use crate::job::context::{Phases, Publication};
 use crate::job::ingest::Reads;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::Phase;
-use crate::provenance::Provenance;
 use crate::store::Store;
 
 /// Publishing comes after all stages of the assembly, however many there are.
@@ -92,7 +91,7 @@ impl Publisher<'_> {
             steps: self.recorder.steps_file(&run.job),
             summary: run.summary(),
             warnings: run.warnings,
-            provenance: ordered.map_or(&reads.provenance, |it| &it.provenance),
+            provenance: &reads.provenance,
         };
         self.put_in_place((&drafts, &folders), &manifest, &small, reads)
     }
@@ -100,7 +99,7 @@ impl Publisher<'_> {
     /// Does the same for the evaluation of the assemblies with these names.
     pub fn publish_evaluation(
         &self,
-        (reads, provenance): (&Reads, &Provenance),
+        reads: &Reads,
         names: &[String],
         comparison: &Comparison,
         places: &Places,
@@ -120,7 +119,7 @@ impl Publisher<'_> {
             steps,
             summary: evaluation.summary(),
             warnings: evaluation.warnings,
-            provenance,
+            provenance: &reads.provenance,
         };
         self.put_in_place((&drafts, &folders), &manifest, &small, reads)
     }
@@ -133,7 +132,7 @@ impl Publisher<'_> {
     fn begin(&self, k: usize, reads: &Reads) -> Drafts {
         self.phases.begin_stage(PUBLISHING_STAGE);
         self.phases.enter(k, Phase::PUBLISH);
-        self.out.drafts().with_reads(Some(reads.manifest))
+        self.out.drafts().with_reads(Some(reads.origin_of_results()))
     }
 
     /// Writes the drafts of the large results, and waits until they and the saved reads are synced.
@@ -158,7 +157,8 @@ impl Publisher<'_> {
         reads: &Reads,
     ) -> Result<()> {
         place.1.describe(self.out).put_in_place(place, manifest, small)?;
-        let published = confirm::list_published(&self.out, place.1, manifest, (reads.manifest, small.provenance));
+        let published =
+            confirm::list_published(&self.out, place.1, manifest, (reads.origin_of_results(), small.provenance));
         *self.publication.lock() = Some(published);
         Ok(())
     }

@@ -124,7 +124,7 @@ fn goes_on(command: &Command, inputs: &Inputs, job: &Found) -> Result<bool, Stri
         None => "remove the state folder on every host to start afresh".to_owned(),
     };
     // The other nodes would take this one for the blank replacement of a lost host, and keep its old reads.
-    if inputs.declared.is_empty() && began_with.iter().any(|input| input.kind != SourceKind::AbsentFile) {
+    if is_peer && inputs.declared.is_empty() && began_with.iter().any(|input| input.kind != SourceKind::AbsentFile) {
         return Err(format!(
             "this node named reads when the job in {place} began, and now names none; name them again, or {afresh}"
         ));

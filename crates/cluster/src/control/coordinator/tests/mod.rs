@@ -69,6 +69,7 @@ fn config() -> Config {
         cram_reference: None,
         first_out: None,
         objection: None,
+        may_lack_genomes: false,
         real_out: 0,
         streams_of_results: Default::default(),
         resumed: None,
