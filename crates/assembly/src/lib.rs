@@ -125,7 +125,8 @@ fn run_stages(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &P
         context.progress.set_course(course(context, rounds, true));
         let graph = build_graph(context, tables, rounds, sample.as_ref(), Use::Pairs(context.options.haplotypes));
         let join = |graph, key| pairs::run(context, memo, graph, key);
-        match unless_unusable(context, graph.then_with_key("pairs", pairs::options(context.options), join))? {
+        let verdict = graph.slot("unusable pairs", Role::Replacement);
+        match unless_unusable(verdict, graph.then_with_key("pairs", pairs::options(context.options), join))? {
             Ok(mut finished) => {
                 (finished.statistics.sample, finished.statistics.lookup_k) = (sample, lookup_k);
                 return Ok(finished);
@@ -154,14 +155,7 @@ fn run_stages(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &P
 
 /// Runs the stages for pairs, unless an earlier team has found that those cannot be used. Their checkpoints would replace the ones
 /// that have been made without pairs since.
-fn unless_unusable(context: &Context, stages: Stage<Result<Finished, Unusable>>) -> Result<Result<Finished, Unusable>> {
-    let key = digest(&(
-        context.reads.digest,
-        "unusable pairs",
-        series::key_options(context.options),
-        round::options(context.options),
-    ));
-    let verdict = Slot { checkpoints: context.checkpoints, key, role: Role::Replacement };
+fn unless_unusable(verdict: Slot, stages: Stage<Result<Finished, Unusable>>) -> Result<Result<Finished, Unusable>> {
     if let Some(saved) = verdict.find()? {
         return Ok(Err(saved.summary()));
     }

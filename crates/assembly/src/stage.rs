@@ -67,6 +67,11 @@ impl<'a, T: 'a> Stage<'a, T> {
         self.then(name, options, move |input| run(input, key))
     }
 
+    /// A place for something else that follows from the output of this stage.
+    pub fn slot(&self, name: &str, role: Role) -> Slot<'a> {
+        Slot { checkpoints: self.context.checkpoints, key: self.next_key(name, &()), role }
+    }
+
     fn next_key(&self, name: &str, options: &impl Serialize) -> u64 {
         digest(&(self.key, name, options))
     }

@@ -200,13 +200,13 @@ fn parse(args: Vec<OsString>) -> Cli {
     matches.and_then(|matches| cli_of(&matches)).unwrap_or_else(|error| {
         let cause = std::error::Error::source(&error).map(|it| it.to_string().into());
         let is_safe_message = thresh_reads::url::redacted(&error.to_string()) == error.to_string();
-        let is_safe = |word: &OsString| log::without_controls(&word.to_string_lossy()) == word.to_string_lossy();
+        let is_safe = |word: &OsString| log::made_safe(&word.to_string_lossy()) == word.to_string_lossy();
         if !error.use_stderr() || args.iter().chain(&cause).all(is_safe) && is_safe_message {
             error.exit();
         }
         // The parser's own line ends cannot be told from those of a name.
         let line = Vec::from_iter(error.to_string().split_whitespace()).join(" ");
-        let _ = writeln!(std::io::stderr(), "{}", log::without_controls(&line));
+        let _ = writeln!(std::io::stderr(), "{}", log::made_safe(&line));
         std::process::exit(error.exit_code())
     })
 }

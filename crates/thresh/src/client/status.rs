@@ -57,5 +57,5 @@ fn describe(status: &Status) -> String {
             .iter()
             .map(|fault| format!("fault    at {:.1} s, in {}: {}", fault.at_seconds, fault.phase, fault.what)),
     );
-    Vec::from_iter(lines.iter().map(|line| crate::process::log::without_controls(line))).join("\n")
+    Vec::from_iter(lines.iter().map(|line| crate::process::log::made_safe(line))).join("\n")
 }

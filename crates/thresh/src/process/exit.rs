@@ -42,7 +42,7 @@ pub struct Panicked;
 /// Ends the process with this error.
 pub fn with(error: &anyhow::Error) -> ! {
     // The exit code has to be right even if the log is on a full disk.
-    let _ = writeln!(io::stderr(), "error: {}", log::without_controls(&format!("{error:#}")));
+    let _ = writeln!(io::stderr(), "error: {}", log::made_safe(&format!("{error:#}")));
     std::process::exit(code(error))
 }
 

@@ -88,7 +88,7 @@ fn write(message: &[u8]) {
 
 /// Cuts the secrets off the URLs of a message, and spells out its control characters. A name in it can thus neither give orders to the
 /// terminal nor forge a line.
-pub fn without_controls(message: &str) -> String {
+pub fn made_safe(message: &str) -> String {
     let is_control = |it: char| it.is_control() || LINE_SEPARATORS.contains(&it);
     let spell = |it: char| if is_control(it) { it.escape_default().to_string() } else { it.into() };
     thresh_reads::url::redacted(message).chars().map(spell).collect()
@@ -100,7 +100,7 @@ struct Prefixed(&'static [u8]);
 impl Write for Prefixed {
     fn write(&mut self, message: &[u8]) -> io::Result<usize> {
         let text = String::from_utf8_lossy(message.strip_suffix(b"\n").unwrap_or(message));
-        let line = Vec::from_iter(text.split(Pause::LINE_BREAK).map(without_controls)).join(Pause::LINE_BREAK);
+        let line = Vec::from_iter(text.split(Pause::LINE_BREAK).map(made_safe)).join(Pause::LINE_BREAK);
         send([self.0, line.as_bytes(), b"\n"].concat());
         Ok(message.len())
     }

@@ -382,7 +382,11 @@ fn ensure_none_in_state(inputs: &[Declared], job: &Job) -> Result<()> {
     };
     let places = BTreeSet::from_iter(look_at_each(&Vec::from_iter(files), place_of).into_iter().flatten());
     for folder in places.iter().filter_map(|it| it.canonicalize().ok()) {
-        ensure!(!is_marked(&folder), "{} is a node's state folder; move the inputs out of it", folder.display());
+        ensure!(
+            !is_marked(&folder),
+            "{} is a node's state folder; move the reads out of it, and any assembly",
+            folder.display()
+        );
     }
     Ok(())
 }

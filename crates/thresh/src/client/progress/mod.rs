@@ -38,7 +38,7 @@ pub async fn show(client: &Client, mut observe: impl FnMut(&Status)) -> Infallib
             let (bar, percent) = (bar.clone(), narrator.forecast.percent_done());
             let draw = move || {
                 bar.set_position(percent);
-                bar.set_message(crate::process::log::without_controls(&line));
+                bar.set_message(crate::process::log::made_safe(&line));
             };
             tokio::task::spawn_blocking(draw).await.expect("a panic ends the process");
         } else if is_news {
