@@ -7,6 +7,7 @@ from pathlib import Path
 
 import files
 import stamps
+import urls
 from panel import LATEST, REFUSED, Job, Panel, merged_samples, missing, refusals
 from sheet import Sample, read_sheet
 
@@ -85,6 +86,7 @@ def clear(panel: Panel) -> None:
 
 def end(panel: Panel, rules: set[str]) -> None:
     """Fails unless the receipts show that every result is now that of the sheet."""
+    urls.ask.cache_clear()
     jobs = panel.wanted(rules) + ([panel.merge(panel.columns())] if "merge" in rules else [])
     failures = [f"{job.folder}: {reason}" for job in jobs if (reason := panel.failure(job))]
     clear(panel)

@@ -14,6 +14,7 @@ from program import THRESH
 COLUMNS = ("sample", "fastq_1", "fastq_2", "long_reads")
 # Under a heading with a word that begins so, a file of reads is only mentioned.
 NOTES = r"(?<![a-z])(note|comment|remark|raw|orig|source|old|prev|align|map)"
+READS = r"(?i)\.(f(ast)?q|bam|cram)(\.(gz|bz2|xz|zst))?($|\?)"
 # A name becomes that of a folder, of a column of the matrix, and the start of those of the contigs.
 NAME = r"[A-Za-z0-9][A-Za-z0-9._-]*"
 COMMENT = "# "
@@ -34,13 +35,16 @@ class Sample:
     long_reads: list[str] = field(default_factory=list)
 
     def files(self, with_long_reads: bool) -> list[str]:
-        return [it for pair in self.pairs for it in pair] + self.singles + self.long_reads * with_long_reads
+        """As in thresh, long reads are counted if there are no others."""
+        short = [it for pair in self.pairs for it in pair] + self.singles
+        return short + self.long_reads * with_long_reads if short else self.long_reads
 
     def arguments(self, with_long_reads: bool) -> list[str]:
         """Names the files as thresh takes them. They are sorted, so that sorting the sheet changes no command."""
         pairs = [word for first, second in sorted(self.pairs) for word in ("-1", first, "-2", second)]
         long_reads = [word for it in sorted(self.long_reads) for word in ("--long-reads", it)]
-        return pairs + sorted(self.singles) + long_reads * with_long_reads
+        short = pairs + sorted(self.singles)
+        return short + long_reads if with_long_reads else short or sorted(self.long_reads)
 
 
 def read_sheet(path: str) -> dict[str, Sample]:
@@ -101,8 +105,9 @@ def _lane(where: str, headings: list[str], row: list[str], are_paths: list[bool]
         raise SheetError(f"{where}: there are more cells than the header has")
     for heading, cell, is_path in zip(headings, row, are_paths, strict=False):
         if heading not in COLUMNS and _is_meant_to_be_read(cell, is_path, heading, files):
+            shown = "a URL" if urls.may_hold_secret(cell) else cell
             raise SheetError(
-                f"{where}: {cell} would not be read; give each lane a row, with its files under {', '.join(COLUMNS[1:])}. "
+                f"{where}: {shown} would not be read; give each lane a row, with its files under {', '.join(COLUMNS[1:])}. "
                 "If it is only a note, call its column `note`"
             )
     if any("\n" in cell for cell in (name, *files)):
@@ -113,8 +118,8 @@ def _lane(where: str, headings: list[str], row: list[str], are_paths: list[bool]
 def _is_meant_to_be_read(cell: str, is_path: bool, heading: str, files: list[str]) -> bool:
     """Whether a cell of a further column names other reads than the row's files. Under a heading, FASTA is rather an assembly."""
     real, *others = map(_real_path, (cell, *files))
-    has_reads = re.search(r"(?i)\.(f(ast)?q|bam|cram)(\.(gz|bz2|xz|zst))?$", cell) and os.path.isfile(real)
-    return real not in others and bool(has_reads and not re.search(NOTES, heading) if heading else is_path)
+    has_reads = re.search(READS, cell) and (urls.is_url(cell) or os.path.isfile(real))
+    return real not in others and bool(has_reads and not re.search(NOTES, heading) if heading else is_path or urls.is_url(cell))
 
 
 def _real_path(cell: str) -> str:

@@ -36,8 +36,8 @@ def status(file: str) -> os.stat_result:
     if answer.returncode == INTERRUPTION:
         raise ServerError(answer.stderr.strip())
     if not answer.stdout:
-        code = errno.EACCES if answer.returncode else errno.ENOENT
-        raise OSError(code, answer.stderr.strip() or os.strerror(code), file)
+        # A private store refuses an object that is archived or deleted, so a refusal says no more than that it is gone.
+        raise OSError(errno.ENOENT, answer.stderr.strip() or os.strerror(errno.ENOENT), file)
     size, stamp = map(int, answer.stdout.split())
     return os.stat_result((0, stamp, 0, 0, 0, 0, size, 0, 0, 0), {"st_mtime_ns": stamp})
 

@@ -47,6 +47,11 @@ def draw(rng):
 
 
 class Sheets(unittest.TestCase):
+    def test_long_reads_are_counted_only_if_a_sample_has_no_others(self):
+        samples = read("sample,fastq_1,fastq_2,long_reads\na,,,a.bam\nb,b.fq,,b.bam\n")
+        counted = [(it.arguments(with_long_reads=False), it.files(with_long_reads=False)) for it in samples.values()]
+        self.assertEqual(counted, [(["a.bam"], ["a.bam"]), (["b.fq"], ["b.fq"])])
+
     def test_every_way_of_saving_gives_the_same_samples(self):
         for seed in range(300):
             samples, content = draw(random.Random(seed))

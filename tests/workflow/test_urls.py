@@ -11,8 +11,8 @@ from sheet import SheetError, read_sheet
 class Ranges(BaseHTTPRequestHandler):
     def do_GET(self):
         path = self.server.root / self.path[1:]
-        if self.server.is_down or not path.exists():
-            return self.send_error(503 if self.server.is_down else 404)
+        if self.server.refusal or not path.exists():
+            return self.send_error(self.server.refusal or 404)
         content = path.read_bytes()
         first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
         body = content[first : last + 1]
@@ -37,7 +37,7 @@ class Urls(unittest.TestCase):
 
     def test_a_sample_is_done_again_only_if_its_object_has_changed(self):
         box, server = self.box, ThreadingHTTPServer(("127.0.0.1", 0), Ranges)
-        server.root, server.is_down = box.root, False
+        server.root, server.refusal = box.root, None
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
@@ -47,12 +47,17 @@ class Urls(unittest.TestCase):
         box.shell(f"sed -i s@reads/@http://127.0.0.1:{server.server_port}/reads/@g samples.csv")
         self.expect(0, "matrix tables/a")
         self.expect(0, "")
+        box.simulate("a", 3)
+        box.hook("tables-a.after", "sed -i 2s/A/C/ reads/a_1.fq")
+        self.assertEqual(box.run("-- tables"), (1, ["tables/a"]), box.output)
         box.simulate("a", 2)
         self.expect(0, "matrix tables/a")
-        server.is_down = True
+        server.refusal = 503
         self.expect(1, "")
         self.assertIn("503", box.output)
-        server.is_down = False
+        server.refusal = 403
+        self.expect(0, "")
+        server.refusal = None
         box.shell("rm reads/*")
         self.expect(0, "")
         self.assertEqual(box.columns(), ["a"])
@@ -64,3 +69,10 @@ class Urls(unittest.TestCase):
                 with self.assertRaises(SheetError) as caught:
                     read_sheet(str(self.box.root / "samples.csv"))
                 self.assertNotIn("hush", str(caught.exception))
+
+    def test_reads_at_a_url_in_a_further_column_are_refused(self):
+        for url in ("https://host/b.fq.gz", "s3://bucket/b.bam", "https://host/b.fq?signature=hush"):
+            (self.box.root / "samples.csv").write_text(f"sample,fastq_1,fastq_2,hifi\na,a.fq,,{url}\n")
+            with self.assertRaisesRegex(SheetError, "would not be read") as caught:
+                read_sheet(str(self.box.root / "samples.csv"))
+            self.assertNotIn("hush", str(caught.exception))
