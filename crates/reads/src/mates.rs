@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use crate::error::{Damage, InputError};
-use crate::names::Template;
+use crate::names::hashes_of_templates;
 use crate::parse::Sink;
 use crate::stream::for_each_in_sink;
 
@@ -26,17 +26,17 @@ impl FileStart {
 
     /// Looks at so many reads at most, and at none after one that is too long for a mate.
     pub fn of(path: &Path, most: usize) -> Result<Self, InputError> {
-        let (mut templates, mut shortest, mut longest) = (Vec::new(), u64::MAX, 0);
+        let (mut names, mut shortest, mut longest) = (Vec::new(), u64::MAX, 0);
         let file = crate::open_from_start(path).map_err(|error| InputError::unreadable(path, error))?;
         let end = for_each_in_sink(&path.display().to_string(), file, |name, Length(length)| {
-            templates.push(Template::of(name.as_bytes()).hash());
+            names.push(name.to_owned());
             (shortest, longest) = (shortest.min(*length), longest.max(std::mem::take(length)));
-            if templates.len() < most && longest <= Self::LONGEST_MATE { Ok(()) } else { Err(None::<InputError>) }
+            if names.len() < most && longest <= Self::LONGEST_MATE { Ok(()) } else { Err(None::<InputError>) }
         });
         match end {
             // Damage only ends the sample early. It is the same for every reader, and is reported when the file is read.
             Err(Some(error)) if !error.is_bad_content() => Err(error),
-            _ => Ok(Self { templates, lengths: [shortest.min(longest), longest] }),
+            _ => Ok(Self { templates: hashes_of_templates(&names), lengths: [shortest.min(longest), longest] }),
         }
     }
 

@@ -17,7 +17,7 @@ pub(crate) fn name_in(header: &[u8]) -> &[u8] {
 /// Illumina's current software gives both mates the same name, and puts the mate's number in the comment after it.
 /// Older Illumina software and MGI's append `/1` and `/2`, the SRA toolkit `.1` and `.2`, and others `_1` or `_R1`. Index reads
 /// are numbered too, so the second mate may be 3 or 4. A UMI may follow `/1`, and so may a filter's flag, in which mates may differ.
-/// The SRA toolkit can also put `_forward` and `_reverse` before `/1` and `/2`, and some programs join Illumina's comment to the name with `_`.
+/// The SRA toolkit can also put `_forward` and `_reverse` before `/1` and `/2`, and some programs join Illumina's comment to the name with some mark.
 #[derive(Clone, Copy)]
 pub(crate) struct Template<'a>(&'a [u8], &'a [u8]);
 
@@ -32,9 +32,10 @@ impl PartialEq for Template<'_> {
 impl<'a> Template<'a> {
     #[inline]
     pub fn of(name: &'a [u8]) -> Self {
+        let name = Self::without_comment(name);
         if let [shared @ .., b'/', b'1'..=b'4'] = name {
             let bare = shared.strip_suffix(b"_forward").or_else(|| shared.strip_suffix(b"_reverse"));
-            return Self(Self::without_comment(bare.unwrap_or(shared)), b"");
+            return Self(bare.unwrap_or(shared), b"");
         } else if let Some(slash) = memchr::memrchr(b'/', name) {
             match name[slash + 1..] {
                 [b'1'..=b'4', b';', b'0' | b'1'] => return Self(&name[..slash], b""),
@@ -44,15 +45,18 @@ impl<'a> Template<'a> {
                 _ => {}
             }
         }
-        Self(Self::without_ending(Self::without_comment(name)), b"")
+        Self(Self::without_ending(name), b"")
     }
 
     #[inline]
     fn without_comment(name: &[u8]) -> &[u8] {
-        match memchr::memrchr(b'_', name).map(|at| name.split_at(at)) {
-            Some((shared, [_, b'1'..=b'4', b':', b'N' | b'Y', b':', ..])) => shared,
-            _ => name,
-        }
+        let before_comment = |flag: usize| match name.split_at(flag.checked_sub(3)?) {
+            (shared, [mark, b'1'..=b'4', b':', _, b':', b'0'..=b'9', ..]) if !mark.is_ascii_alphanumeric() => {
+                Some(shared)
+            }
+            _ => None,
+        };
+        memchr::memchr2_iter(b'N', b'Y', name).find_map(before_comment).filter(|it| !it.is_empty()).unwrap_or(name)
     }
 
     #[inline]
@@ -82,6 +86,22 @@ impl<'a> Template<'a> {
 #[inline]
 pub(crate) fn are_mates(first: &[u8], second: &[u8]) -> bool {
     first == second || Template::of(first) == Template::of(second)
+}
+
+/// The hash of the template of each name in a file. Where the file numbers its reads, as in `SRR1.1` to `SRR1.5`, the first four
+/// numbers are not those of mates.
+pub(crate) fn hashes_of_templates(names: &[String]) -> Vec<u64> {
+    fn series_of(name: &str) -> Option<&[u8]> {
+        let before = name.trim_end_matches(|it: char| it.is_ascii_digit());
+        let is_no_mate = name[before.len()..].parse::<u64>().ok()? > 4;
+        before.strip_suffix(['.', '_', '-', ':', '/']).filter(|_| is_no_mate).map(str::as_bytes)
+    }
+    let series = std::collections::HashSet::<_>::from_iter(names.iter().filter_map(|name| series_of(name)));
+    let hash = |name: &String| match Template::of(name.as_bytes()) {
+        Template(stem, []) if series.contains(stem) => Template(name.as_bytes(), b"").hash(),
+        template => template.hash(),
+    };
+    names.iter().map(hash).collect()
 }
 
 /// Splits names, of which each is followed by a line feed.
@@ -114,6 +134,8 @@ mod tests {
             ["M1:7:FC:1:1101:15:#_1:N:0:ACGT+TTGA", "M1:7:FC:1:1101:15:#_2:Y:0:ACGT+TTGA"],
             ["M1:7:FC:1:1101:15:#_1:N:0:ACGT/1", "M1:7:FC:1:1101:15:#_2:N:0:ACGT/2"],
             ["M1:7:FC:1:1101:15:#_forward/1", "M1:7:FC:1:1101:15:#_reverse/2"],
+            ["M1:7:FC:1:1101:15:#.1:N:0:ACGT+TTGA~0/1", "M1:7:FC:1:1101:15:#.2:N:0:ACGT+TTGA~0/2"],
+            ["M1:7:FNY:1:1101:15:#|1:N:0:7_ACGT", "M1:7:FNY:1:1101:15:#|3:Y:0:7_ACGT"],
             ["read#_R1", "read#_R2"],
             ["read#.f", "read#.r"],
             ["read#-1", "read#-2"],
