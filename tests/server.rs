@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fault {
     Status(u16),
+    /// It answers 429, and asks for a pause of so many seconds.
+    Limits(u64),
     CutsReply,
     HangsUp,
     IgnoresRange,
@@ -51,6 +53,7 @@ fn answer(mut stream: &TcpStream, served: &Mutex<Served>) -> Option<()> {
     let (status, range) = match fault {
         Some(Fault::HangsUp) => return None,
         Some(Fault::Status(status)) => (status, 0..0),
+        Some(Fault::Limits(_)) => (429, 0..0),
         Some(Fault::IgnoresRange) => (200, 0..content.len()),
         Some(Fault::ShiftsRange) => (206, start + 1..end),
         Some(Fault::ShortensRange) => (206, start..start.midpoint(end)),
@@ -58,6 +61,7 @@ fn answer(mut stream: &TcpStream, served: &Mutex<Served>) -> Option<()> {
         _ => (206, start..end),
     };
     let tag = if fault == Some(Fault::HasNoTag) { String::new() } else { format!("etag: \"{}\"\r\n", state.tag) };
+    let tag = if let Some(Fault::Limits(seconds)) = fault { format!("retry-after: {seconds}\r\n") } else { tag };
     let place = format!("content-range: bytes {}-{}/{}", range.start, range.end.saturating_sub(1), content.len());
     let head = format!("HTTP/1.1 {status} X\r\n{tag}{place}\r\ncontent-length: {}\r\n\r\n", range.len());
     let body = &content[range.clone()][..range.len() / if fault == Some(Fault::CutsReply) { 2 } else { 1 }];

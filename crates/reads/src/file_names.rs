@@ -31,6 +31,10 @@ const MARKS: [&[(&str, &str)]; 3] = [
 /// Trim Galore adds this to a name, which keeps the mark that it had.
 const SECOND_MARK: (&str, &str) = ("_val_1", "_val_2");
 
+/// Trimmers mark the files of orphans with these.
+const WORDS: [&str; 12] =
+    ["u", "un", "unp", "up", "se", "unpaired", "unmatched", "orphan", "orphans", "single", "singles", "singletons"];
+
 /// Returns the paths that the second mates may have, if `path` is named like a file of first mates.
 ///
 /// They differ from `path` only in the file's own name, by one usual mark. Each comes with its rank, and the least rank
@@ -54,7 +58,15 @@ pub fn mate_file_names(path: &Path) -> Vec<([usize; 2], PathBuf)> {
     if !ending.is_empty() {
         mates.push(([MARKS.len(), 0], [stem, &ending].concat()));
     }
-    mates.into_iter().map(|(rank, name)| (rank, path.with_file_name(name))).collect()
+    mates.into_iter().map(|(rank, name)| (rank, renamed(path, &name))).collect()
+}
+
+/// The path with another last name. All before that keeps its spelling, since `a//b` and `a/b` are two keys in a bucket.
+fn renamed(path: &Path, name: &str) -> PathBuf {
+    match path.to_str().and_then(|it| it.strip_suffix(path.file_name()?.to_str()?)) {
+        Some(folder) => [folder, name].concat().into(),
+        None => path.with_file_name(name),
+    }
 }
 
 /// Returns the paths of the reads 1 to 4 of a run, for each way in which `path` may be one of them.
@@ -66,15 +78,13 @@ pub fn numbered_file_names(path: &Path) -> Vec<[PathBuf; 4]> {
     let is_marked = |&(at, _): &(usize, char)| {
         name[..at].ends_with(['R', 'r', '_', '.']) && stands_alone(name, at - 1, &name[at - 1..=at])
     };
-    let run = |(at, _)| ["1", "2", "3", "4"].map(|it| path.with_file_name([&name[..at], it, &name[at + 1..]].concat()));
+    let run = |(at, _)| ["1", "2", "3", "4"].map(|it| renamed(path, &[&name[..at], it, &name[at + 1..]].concat()));
     numbers.filter(is_marked).map(run).collect()
 }
 
 /// Whether two files that are named like mates are named as trimmers name those of the reads that have lost their mates, such
 /// as Trimmomatic's `_1U` and `_2U`. A sample's name may hold any word, so only those beside the mark count.
 pub fn is_named_like_orphans(first: &Path, second: &Path) -> bool {
-    const WORDS: [&str; 12] =
-        ["u", "un", "unp", "up", "se", "unpaired", "unmatched", "orphan", "orphans", "single", "singles", "singletons"];
     let names = [first, second].map(|path| path.file_name().unwrap_or_default().to_string_lossy().to_ascii_lowercase());
     let [words, others] =
         names.each_ref().map(|name| Vec::from_iter(name.split(|it: char| !it.is_ascii_alphanumeric())));
@@ -87,6 +97,14 @@ pub fn is_named_like_orphans(first: &Path, second: &Path) -> bool {
         Ordering::Greater => WORDS.contains(word),
     };
     words.iter().enumerate().any(is_telling)
+}
+
+/// The same for one file by itself. `SE` does not count, since it also marks a library of single reads.
+pub fn is_named_for_orphans(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path).to_ascii_lowercase();
+    let is_telling = |word: &str| word != "se" && WORDS.contains(&word) || word.ends_with("1u") || word.ends_with("2u");
+    ["unpair", "orphan", "singleton"].iter().any(|word| name.contains(word))
+        || name.split(|it: char| !it.is_ascii_alphanumeric()).skip(1).any(is_telling)
 }
 
 /// Whether the mark at this place is more than a part of a longer number or word, as in `_12` or `cultivar1`.
@@ -103,6 +121,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn one_file_is_named_for_orphans_only_by_a_mark_of_its_own() {
+        let names = ["a_2U.fq", "a_R1.un.fq", "unpaired.fq", "a.fq", "u.fq", "a_SE.fq", "s3://bucket/singletons/"];
+        assert_eq!(names.map(is_named_for_orphans), [true, true, true, false, false, false, false]);
+    }
+
+    #[test]
     fn the_last_mark_in_a_file_name_is_tried_first() {
         let mates = |path: &str| Vec::from_iter(mate_file_names(Path::new(path)).into_iter().map(|it| it.1));
         assert_eq!(
@@ -110,6 +134,8 @@ mod tests {
             ["/run_1/S_1_L001_R2_001.fq.gz", "/run_1/S_2_L001_R1_001.fq.gz"].map(Path::new)
         );
         assert_eq!(mates("SRR123_1.fastq"), [Path::new("SRR123_2.fastq")]);
+        assert_eq!(mates("s3://b/run//L_R1.fq")[0].as_os_str(), "s3://b/run//L_R2.fq");
+        assert_eq!(numbered_file_names("s3://b/run//L_R1.fq".as_ref())[0][0].as_os_str(), "s3://b/run//L_R1.fq");
         assert!(mates("lane_12.fq").is_empty() && mates("lane1.fq").is_empty());
         assert!(["cultivar1.fq", "leftover.fq", "F2.fq", "v.10.fq"].iter().all(|name| mates(name).is_empty()));
     }

@@ -85,7 +85,7 @@ pub use compression::{LONGEST_ZSTD_WINDOW_BYTES, is_ending_of_compression, is_na
 pub use error::{AlignmentError, Cause, Damage, InputError, MateError, Place};
 pub use fasta::{Labels, SequenceDigest, first_lengths, for_each_fasta_batch, for_each_spelt_batch, fullest_batch};
 pub use fasta_slice::FastaSlice;
-pub use file_names::{is_named_like_orphans, mate_file_names, numbered_file_names};
+pub use file_names::{is_named_for_orphans, is_named_like_orphans, mate_file_names, numbered_file_names};
 pub use glued::{Glued, JointSample};
 pub use gzip::PARALLEL_GZIP_THREADS;
 pub use hung::{is_hung, set_hung};

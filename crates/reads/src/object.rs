@@ -33,6 +33,7 @@ static IS_UNREADABLE_GONE: AtomicBool = AtomicBool::new(false);
 /// Makes [`look_at`] say that an input is not found if it is closed to this user, or its server does not answer.
 pub fn take_unreadable_for_gone() {
     IS_UNREADABLE_GONE.store(true, Relaxed);
+    url::retry_for(std::time::Duration::ZERO);
 }
 
 /// Fails at once for a file that is [known to hang](crate::set_hung).
@@ -43,7 +44,7 @@ pub fn look_at(path: &Path) -> io::Result<Sighting> {
     let gone = |error: io::Error| io::Error::new(ErrorKind::NotFound, error.to_string());
     let is_closed = |error: &io::Error| error.kind() == ErrorKind::PermissionDenied;
     if let Some(name) = url_in(path)? {
-        return match url::stamp_of(name) {
+        return match url::version_of(name) {
             Ok(_) => Ok(Sighting { is_object: true, device_and_inode: (0, xxh3_64(name.as_bytes())) }),
             Err(error) => Err(if is_unreadable_gone || is_closed(&error) { gone(error) } else { error }),
         };
@@ -62,7 +63,7 @@ impl Stamp {
     /// Looks at the file that a path leads to now.
     pub fn of(path: &Path) -> io::Result<Self> {
         if let Some(name) = url_in(path)? {
-            return url::stamp_of(name);
+            return url::confirmed_stamp_of(name);
         }
         let cached = metadata_of(path)?;
         // NFS asks its server only when a file is opened. Opening a pipe would disturb its writer.
@@ -129,7 +130,7 @@ impl Object {
         self.size
     }
 
-    /// Fails unless all that has been read so far is of the version that was opened.
+    /// Fails unless all that has been read so far is of the version that was opened. A remote one shows that by its stamp, and at its end.
     pub(crate) fn ensure_unchanged(&self) -> io::Result<()> {
         match &self.place {
             Place::Here(file, stamp) => crate::stream_file::ensure_unchanged(file, *stamp),

@@ -107,7 +107,8 @@ impl Progress {
 
     pub fn report(&self) -> Report {
         // One task may go through much of the disk. What is read back from spills does not count, since lookups do that too.
-        let activity = self.gauges.activity() + self.store.activity() + self.pool.spilled_bytes();
+        let activity =
+            self.gauges.activity() + self.store.activity() + self.pool.spilled_bytes() + thresh_reads::url::activity();
         let has_withdrawn = self.store.takes_no_more();
         Report { waiting: self.gauges.is_waiting(), activity, has_withdrawn, ..self.report.borrow().clone() }
     }

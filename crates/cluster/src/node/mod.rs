@@ -80,6 +80,7 @@ impl Node {
         platform: Platform,
         checked: Arc<AtomicU64>,
     ) -> io::Result<Arc<Self>> {
+        thresh_reads::url::retry_for(config.pause_limit);
         let (incarnation, config) = (config.incarnation, Arc::new(config));
         let (store, manifest) = opening::open_folder(&config, &platform, checked).await?;
         let (store, manifest) = (Arc::new(store), Arc::new(manifest));

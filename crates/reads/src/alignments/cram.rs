@@ -125,22 +125,30 @@ impl Cram {
     }
 
     pub fn read(&self, file: &Object, range: Range<u64>, records: &mut Records) -> io::Result<()> {
+        file.announce(range.start..range.end + MOST_HEADER_BYTES);
         let Some(mut offset) = self.find_container(file, range.clone())? else { return Ok(()) };
-        let (mut next, size) = (header_at(file, offset)?, file.size());
+        let (mut next, mut bytes) = (header_at(file, offset)?, Vec::new());
         while offset < range.end {
             let (header, start) = (next.ok_or_else(misfit)?, offset);
             offset += header.bytes();
-            next = header_at(file, offset)?;
+            // Each byte at a URL has its price, so a container is read once, with the header of the next.
+            file.announce(start..offset + MOST_HEADER_BYTES);
+            bytes.clear();
+            Positioned::new(file, start).take(header.bytes() + MOST_HEADER_BYTES).read_to_end(&mut bytes)?;
+            next = bytes.get(header.bytes() as usize..).and_then(Header::parse);
             // The numbers begin anew where files were joined.
             if next.is_some_and(|it| it.records_before > header.records_before + header.records) && header.records > 0 {
                 return Err(io::Error::other(Cause::from(AlignmentError::LacksRecords(offset))));
             }
             if header.records > 0 {
-                self.decode(header, Positioned::new(file, start), records)?;
+                self.decode(header, &bytes[..], records)?;
+            }
+            // The search of a later span must lead to the next container, and to nothing within this one.
+            if (range.end..offset).any(|at| bytes.get((at - start) as usize..).and_then(Header::parse).is_some()) {
+                return Err(misfit());
             }
         }
-        let is_next = self.find_container(file, range.end..offset + 1)? == (offset < size).then_some(offset);
-        if is_next { Ok(()) } else { Err(misfit()) }
+        if next.is_some() == (offset < file.size()) { Ok(()) } else { Err(misfit()) }
     }
 
     /// Gives the records and the bases of the first container from an offset on, and its bytes.

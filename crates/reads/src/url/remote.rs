@@ -9,13 +9,15 @@ use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{JoinHandle, ThreadId};
 
 use parking_lot::Mutex;
 use ureq::BodyReader;
 
-use super::request::{Version, changed, get, is_passing, may_pass, with_retries};
-use super::versions::{doubt, version_of};
+use super::request::{Version, changed, get};
+use super::retry::{is_passing, may_pass, seconds_of_outages, with_retries};
+use super::versions::{confirmed_version_of, doubt, note_reading, version_of};
 use crate::remote::Remote;
 
 const SPAN_BYTES: u64 = 64 << 10;
@@ -29,6 +31,22 @@ const MOST_REPLY_BYTES: u64 = 256 << 20;
 const MOST_CURSORS: usize = 512;
 /// Each reply that is half read holds a connection, and servers limit those. So a thread keeps only its latest.
 const REPLIES_PER_THREAD: usize = 2;
+
+static RECEIVED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// A number that changes while this process receives bytes of objects, however slowly, or waits out the outage of a server.
+pub fn activity() -> u64 {
+    RECEIVED_BYTES.load(Relaxed) + seconds_of_outages()
+}
+
+/// Counts the bytes as they come.
+struct Counted<'a>(&'a mut BodyReader<'static>);
+
+impl Read for Counted<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|&count| _ = RECEIVED_BYTES.fetch_add(count as u64, Relaxed))
+    }
+}
 
 /// One version of one object.
 #[derive(Debug, PartialEq)]
@@ -100,9 +118,12 @@ impl AtUrl {
                 Body::Awaited(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?,
                 Body::Coming(body, _) => body,
             };
-            body.read_exact(span).map_err(|error| may_pass(format!("a reply was cut short ({})", error.kind())))?;
+            Counted(&mut body)
+                .read_exact(span)
+                .map_err(|error| may_pass(format!("a reply was cut short ({})", error.kind())))?;
             Ok(body)
         })?;
+        note_reading(&self.target.name);
         cursor.range.start += span.len() as u64;
         let Cursor { range: Range { start, end }, next_bytes, .. } = cursor;
         if start < end {
@@ -165,8 +186,14 @@ impl Remote for AtUrl {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        if offset >= self.size() || buffer.is_empty() {
+        if buffer.is_empty() {
             return Ok(0);
+        } else if offset >= self.size() {
+            return if confirmed_version_of(&self.target.name)?.0 == self.target.version {
+                Ok(0)
+            } else {
+                Err(changed())
+            };
         }
         SPANS.with_borrow_mut(|spans| {
             let has_offset = |it: &&Span| (it.offset..it.offset + it.bytes.len() as u64).contains(&offset);

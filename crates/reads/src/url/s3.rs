@@ -18,6 +18,10 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'
 /// The files are read again after this long, since a program may renew the keys in them.
 const TIME_TO_KEEP: Duration = Duration::from_secs(60);
 
+const DEFAULT: &str = "default";
+/// With any of these, a profile takes its key from a service or a program.
+const OTHER_KEYS: [&str; 5] = ["role_arn", "credential_process", "sso_session", "sso_start_url", "login_session"];
+
 type Headers = Vec<(&'static str, String)>;
 
 static PROFILE: Mutex<Option<(Instant, Profile)>> = Mutex::new(None);
@@ -26,7 +30,11 @@ static REGIONS: Mutex<BTreeMap<String, String>> = Mutex::new(BTreeMap::new());
 
 /// The settings of one profile in the files.
 #[derive(Clone, Default)]
-struct Profile(BTreeMap<String, String>);
+struct Profile {
+    name: String,
+    exists: bool,
+    settings: BTreeMap<String, String>,
+}
 
 struct Key {
     id: String,
@@ -34,7 +42,8 @@ struct Key {
     token: Option<String>,
 }
 
-fn variable(name: &str) -> Option<String> {
+/// The value of one of the environment, unless that is empty.
+pub(super) fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|it| !it.is_empty())
 }
 
@@ -44,7 +53,8 @@ impl Profile {
         if let Some((_, profile)) = kept.as_ref().filter(|(since, _)| since.elapsed() < TIME_TO_KEEP) {
             return Ok(profile.clone());
         }
-        let (name, mut profile) = (variable("AWS_PROFILE").unwrap_or_else(|| "default".to_owned()), Self::default());
+        let mut profile =
+            Self { name: variable("AWS_PROFILE").unwrap_or_else(|| DEFAULT.to_owned()), ..Self::default() };
         for (named_by, usual) in
             [("AWS_CONFIG_FILE", ".aws/config"), ("AWS_SHARED_CREDENTIALS_FILE", ".aws/credentials")]
         {
@@ -53,7 +63,7 @@ impl Profile {
                 continue;
             };
             match thresh_files::read_text(&path) {
-                Ok(text) => profile.add(&text, &name),
+                Ok(text) => profile.add(&text),
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => {
                     return Err(thresh_files::reworded(&error, format!("cannot read {}: {error}", path.display())));
@@ -63,19 +73,42 @@ impl Profile {
         Ok(kept.insert((Instant::now(), profile)).1.clone())
     }
 
-    fn add(&mut self, text: &str, name: &str) {
+    fn add(&mut self, text: &str) {
         let mut is_own = false;
         for line in text.lines().map(str::trim) {
             if let Some((section, _)) = line.strip_prefix('[').and_then(|it| it.split_once(']')) {
-                is_own = section.trim().trim_start_matches("profile ").trim() == name;
+                is_own = section.trim().trim_start_matches("profile ").trim() == self.name;
+                self.exists |= is_own;
             } else if let Some((setting, value)) = line.split_once('=').filter(|_| is_own) {
-                self.0.insert(setting.trim().to_ascii_lowercase(), value.trim().to_owned());
+                self.settings.insert(setting.trim().to_ascii_lowercase(), value.trim().to_owned());
             }
         }
     }
 
+    /// Fails if Amazon's tools would take another key or server than thresh does, unless variables say which.
+    fn ensure_followed(&self, variable: impl Fn(&str) -> Option<String>) -> io::Result<()> {
+        let (name, has) = (&self.name, |setting: &&str| self.settings.contains_key(*setting));
+        let needs_key = variable("AWS_ACCESS_KEY_ID").is_none();
+        let needs_server = variable("AWS_ENDPOINT_URL_S3").or_else(|| variable("AWS_ENDPOINT_URL")).is_none();
+        let complaint = if !self.exists && name != DEFAULT {
+            format!("the profile {name} of AWS_PROFILE is in neither ~/.aws/config nor ~/.aws/credentials")
+        } else if let Some(setting) = OTHER_KEYS.into_iter().find(has).filter(|_| needs_key) {
+            format!(
+                "the AWS profile {name} has {setting}, which thresh cannot follow; set its key with `eval \"$(aws configure \
+                 export-credentials --format env)\"`, or for a public bucket set AWS_CONFIG_FILE=/dev/null"
+            )
+        } else if has(&"services") && needs_server {
+            format!(
+                "the AWS profile {name} has a section of services, which thresh cannot follow; name the server in AWS_ENDPOINT_URL"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(io::Error::new(ErrorKind::InvalidInput, complaint))
+    }
+
     fn setting(&self, variables: &[&str], name: &str) -> Option<String> {
-        variables.iter().find_map(|it| variable(it)).or_else(|| self.0.get(name).cloned())
+        variables.iter().find_map(|it| variable(it)).or_else(|| self.settings.get(name).cloned())
     }
 
     /// All of its parts come from one place.
@@ -87,7 +120,7 @@ impl Profile {
                 token: get("aws_session_token"),
             })
         };
-        from(&|name| variable(&name.to_ascii_uppercase())).or_else(|| from(&|name| self.0.get(name).cloned()))
+        from(&|name| variable(&name.to_ascii_uppercase())).or_else(|| from(&|name| self.settings.get(name).cloned()))
     }
 
     fn region_of(&self, bucket: &str) -> String {
@@ -118,6 +151,7 @@ pub(super) fn sign(name: &str) -> io::Result<(String, Headers)> {
     let parts = given[S3.len()..].split_once('/').filter(|(bucket, key)| is_bucket(bucket) && !key.is_empty());
     let (bucket, key) = parts.ok_or_else(|| invalid("it names no object; write it as s3://BUCKET/KEY"))?;
     let (profile, key) = (Profile::current()?, utf8_percent_encode(key, ESCAPED));
+    profile.ensure_followed(variable)?;
     let region = profile.region_of(bucket);
     let url = match profile.setting(&["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"], "endpoint_url") {
         Some(endpoint) => format!("{}/{bucket}/{key}", endpoint.trim_end_matches('/')),
@@ -174,10 +208,26 @@ mod tests {
 
     #[test]
     fn a_profile_has_only_its_own_settings_and_the_later_file_counts() {
-        let mut profile = Profile::default();
-        profile
-            .add("[default]\nregion = a\n[profile lab]\r\nRegion=b\nkey = old\n# key = x\n[lab2]\nregion = c", "lab");
-        profile.add("[lab]\nkey = n=w\n", "lab");
+        let mut profile = Profile { name: "lab".into(), ..Profile::default() };
+        profile.add("[default]\nregion = a\n[profile lab]\r\nRegion=b\nkey = old\n# key = x\n[lab2]\nregion = c");
+        profile.add("[lab]\nkey = n=w\n");
         assert_eq!(["region", "key"].map(|it| profile.setting(&[], it).unwrap()), ["b", "n=w"]);
+    }
+
+    #[test]
+    fn a_profile_that_cannot_be_followed_is_refused_unless_variables_settle_it() {
+        for (text, settled_by) in [
+            ("[other]", None),
+            ("[profile lab]\nrole_arn = r", Some("AWS_ACCESS_KEY_ID")),
+            ("[profile lab]\ncredential_process = p", Some("AWS_ACCESS_KEY_ID")),
+            ("[profile lab]\nservices = own", Some("AWS_ENDPOINT_URL")),
+        ] {
+            let mut profile = Profile { name: "lab".into(), ..Profile::default() };
+            profile.add(text);
+            assert!(profile.ensure_followed(|_| None).is_err(), "{text}");
+            let verdict = profile.ensure_followed(|name| (Some(name) == settled_by).then(String::new));
+            assert_eq!(verdict.is_ok(), settled_by.is_some(), "{text}");
+        }
+        assert!(Profile { name: DEFAULT.into(), ..Profile::default() }.ensure_followed(|_| None).is_ok());
     }
 }

@@ -52,6 +52,33 @@ fn an_object_gives_the_batches_of_its_file_and_is_fetched_about_once_in_few_requ
 }
 
 #[test]
+fn an_object_whose_range_is_refused_does_not_pass_as_an_empty_one() {
+    let (url, served) = serve(fasta(6, 10), "reads");
+    served.lock().faults = vec![Some(Fault::Status(416)); 10];
+    assert!(digests(url.as_ref(), 1).unwrap_err().to_string().contains("ranges"));
+}
+
+#[test]
+fn a_change_in_the_midst_of_the_last_reply_is_noticed() {
+    let (url, served) = serve(fasta(7, 10), "reads");
+    let (object, stamp) = (Object::open(url.as_ref()).unwrap(), Stamp::of(url.as_ref()).unwrap());
+    object.read_exact_at(&mut vec![0; object.size() as usize], 0).unwrap();
+    served.lock().tag = 1;
+    assert_ne!(Stamp::of(url.as_ref()).unwrap(), stamp);
+    assert!(object.read_at(&mut [0], object.size()).unwrap_err().to_string().contains("has changed"));
+}
+
+#[test]
+fn a_server_is_asked_again_when_it_has_said_and_its_bytes_count_as_progress() {
+    let ((url, served), began, before) = (serve(fasta(8, 10), "reads"), std::time::Instant::now(), activity());
+    served.lock().faults.push(Some(Fault::Limits(2)));
+    let object = Object::open(url.as_ref()).unwrap();
+    assert!(began.elapsed().as_secs() >= 2);
+    object.read_exact_at(&mut [0], 0).unwrap();
+    assert!(activity() >= before + object.size());
+}
+
+#[test]
 fn reads_anywhere_get_the_right_bytes_through_faults_that_pass() {
     use Fault::{CutsReply, HangsUp, ShortensRange, Status};
     let (content, mut random) = (fasta(2, 10_000), fastrand::Rng::with_seed(1));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use thresh_reads::{
     FileStart, Input, LONGEST_INDEX, Lane, ReadFiles, STANDARD_INPUT, are_regular_files, is_named_like_orphans,
@@ -39,9 +39,10 @@ pub fn distinct_paths<'a>(given: impl IntoIterator<Item = &'a Path>) -> Result<V
     if LAST_DISTINCT.lock().iter().map(|it| it.as_os_str()).eq(paths.iter().map(|it| it.as_os_str())) {
         return Ok(paths);
     }
-    for (given, identity) in given.iter().zip(look_at_each(&paths, |path| identity(path))) {
+    let mut spelt = BTreeSet::new();
+    for ((given, path), identity) in given.iter().zip(&paths).zip(look_at_each(&paths, |path| identity(path))) {
         ensure!(
-            seen.insert(identity),
+            seen.insert(identity) && spelt.insert(path),
             "{} is given twice, so its reads would count twice; name it once",
             given.display()
         );
@@ -69,8 +70,10 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
     let (mut unpaired, mut result) = (BTreeSet::from_iter(texts.cloned()), PairedByName::default());
     let (given, mut candidates) = (unpaired.clone(), Vec::new());
     for first in &unpaired {
-        let seconds = mate_file_names(first).into_iter().filter(|(_, second)| unpaired.contains(second));
-        candidates.extend(seconds.map(|(mark, second)| (mark, first.clone(), second)));
+        let seconds = mate_file_names(first).into_iter();
+        // Paths that are equal may be spelt differently.
+        candidates
+            .extend(seconds.filter_map(|(mark, second)| Some((mark, first.clone(), unpaired.get(&second)?.clone()))));
     }
     candidates.sort();
     let mut starts_ahead = Starts::default();
@@ -154,7 +157,7 @@ impl PairedByName {
     /// reads aside and pairs the first two others.
     fn pair_within(&mut self, run: &[PathBuf], ahead: &Starts, unpaired: &mut BTreeSet<PathBuf>) -> Result<()> {
         let (mut files, mut starts) = (Vec::<PathBuf>::new(), Vec::<FileStart>::new());
-        for path in run.iter().filter(|path| unpaired.contains(*path)) {
+        for path in run.iter().filter_map(|path| unpaired.get(path)) {
             if !ahead.are_regular([path.as_path()])? {
                 continue;
             }
@@ -219,10 +222,17 @@ fn is_index(file: &FileStart, run: &[FileStart]) -> bool {
     thresh_reads::is_index(file.lengths, run.iter().map(|it| it.lengths))
 }
 
-/// Refuses two files that the user has given as mates if one of them holds index reads or UMIs.
+/// Refuses two files that the user has given as mates if one of them holds index reads or UMIs, or is no text.
 pub fn ensure_no_index(mates: [&Path; 2]) -> Result<()> {
     if !are_regular_files(mates)? {
         return Ok(());
+    }
+    if let Some(path) = mates.into_iter().find(|path| matches!(Input::open_alignments(path), Ok(Some(_)))) {
+        bail!(
+            "{} is BAM or CRAM, but two files of mates must be FASTQ or FASTA; convert it with `samtools fastq`, and give what \
+             that writes in its place; only ordinary reads, and no Hi-C or mate pairs, can be given as they are, without an option",
+            path.display()
+        );
     }
     let starts = [start_of(mates[0])?, start_of(mates[1])?];
     for (path, start) in mates.iter().zip(&starts) {
@@ -377,6 +387,20 @@ mod tests {
             files.iter().for_each(|(name, text)| std::fs::write(folder.path().join(name), text).unwrap());
             let paths = files.map(|(name, _)| folder.path().join(name));
             assert_eq!(pair_by_name(&paths).unwrap().lanes, paths.map(Lane::Single));
+        }
+    }
+
+    #[test]
+    fn parts_of_a_numbered_run_of_single_reads_are_no_mates() {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, parts) in [("ERR7.#", 2), ("read_#", 3), ("run/#", 2), ("m:#", 4)] {
+            let write = |part: usize| {
+                let record = |read: usize| format!(">{}\nACGT\n", name.replace('#', &read.to_string()));
+                let path = folder.path().join(format!("part_{part}.fa"));
+                std::fs::write(&path, String::from_iter((part..40).step_by(parts).map(record))).map(|()| path).unwrap()
+            };
+            let paths = Vec::from_iter((1..=parts).map(write));
+            assert!(pair_by_name(&paths).unwrap().lanes.iter().all(|it| !it.has_pairs()), "{name}");
         }
     }
 

@@ -18,6 +18,7 @@ pub fn run(args: &args::Reference) -> Result<()> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, |it| it.get().into()));
     pool.build_global().context(exit::NO_MORE_THREADS)?;
     let batches = thresh_reference::Reads::read_lanes(&lanes)?;
+    lanes.iter().try_for_each(inputs::ensure_not_empty)?;
     if !args.allow_overlaps {
         thresh_cluster::refuse_copies(&lanes, &batches).map_err(anyhow::Error::msg)?;
     }

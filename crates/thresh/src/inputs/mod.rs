@@ -267,6 +267,10 @@ fn declare_all(
             Ok((declared(name, pairing, SourceKind::AbsentFile), None))
         } else {
             let kind = SourceKind::File(FileFacts::of(&names, batch_size, Stamp::of)?);
+            // A job that has no reads at all says so itself.
+            if !is_only_input && kind_of(&name).is_none() {
+                ensure_not_empty(&pipe.files)?;
+            }
             let identities = names.files().filter_map(|path| FileIdentity::of(path, host).transpose());
             let identities = identities.collect::<Result<_, _>>()?;
             Ok((Declared { identities, ..declared(name, pairing, kind) }, None))
@@ -341,6 +345,17 @@ pub fn prepare(job: &Job) {
 /// Whether there is known to be no such file, or the user has said to do without one that cannot be read. Any other may well be there.
 pub fn is_gone(path: &Path) -> bool {
     thresh_reads::look_at(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+}
+
+/// Refuses a lane without a byte, since its download or its writer may have failed, or it may be a folder in a bucket. But trimmers leave
+/// such a file if no read has lost its mate, and name it so.
+pub fn ensure_not_empty(lane: &ReadFiles) -> Result<()> {
+    let is_empty = |path: &PathBuf| thresh_reads::Object::open(path).is_ok_and(|it| it.size() == 0);
+    ensure!(
+        !lane.files().all(is_empty) || thresh_reads::is_named_for_orphans(&lane.first().to_string_lossy()),
+        "{lane} is empty, and so holds no reads; check what has written it, or leave it out; if it is a folder in a bucket, name the files in it"
+    );
+    Ok(())
 }
 
 /// Refuses a job that names nothing to read.

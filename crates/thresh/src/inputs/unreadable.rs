@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use thresh_cluster::{Client, Declared, ShownInputs, SourceKind};
 use thresh_files::Whereabouts;
-use thresh_reads::Stamp;
+use thresh_reads::{Stamp, url};
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
@@ -80,6 +80,10 @@ fn in_background<T: Send + 'static>(work: impl FnOnce(Sender<T>) + Send + 'stati
 /// Says that it begins, and reads a byte at each end of a file. Any error is met again when the file is declared.
 fn probe(path: PathBuf, news: &Sender<PathBuf>) {
     let _ = news.send(path.clone());
+    // A server is down for all hosts, so no other would come to declare its objects.
+    while url::is_url(&path) && thresh_reads::look_at(&path).is_err_and(|error| url::is_passing(&error)) {
+        std::thread::sleep(POLL);
+    }
     if thresh_reads::is_regular_file(&path)
         && let Ok(file) = thresh_reads::Object::open(&path)
     {

@@ -30,6 +30,7 @@ impl Look {
     /// Gives all later looks at inputs this `--pause-limit`. Without one, they may take any time.
     pub fn limit_inputs(pause_limit: u64) {
         LIMIT_FOR_INPUTS.get_or_init(|| pause_limit);
+        thresh_reads::url::retry_for(Duration::from_secs(pause_limit));
     }
 
     pub fn at_input(path: &Path) -> Option<Self> {

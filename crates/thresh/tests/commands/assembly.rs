@@ -81,11 +81,12 @@ fn formats_and_compression_are_told_by_content() {
     let wrapped = |read: &str| format!(">read\n{}\n{}\n", &read[..70], &read[70..]);
     sandbox.write("fasta.fq", text[2].lines().skip(1).step_by(4).map(wrapped).collect::<String>());
     sandbox.write("plain.zst", &text[3]);
-    sandbox.write("empty", "");
+    sandbox.write("orphans", "");
 
     sandbox.run(&format!("reference --unitigs -o expected {}", files.join(" ")));
-    sandbox
-        .run("assemble --unitigs --nodes 3 --batch-size 50K -o found two-members.txt zstd.gz fasta.fq plain.zst empty");
+    sandbox.run(
+        "assemble --unitigs --nodes 3 --batch-size 50K -o found two-members.txt zstd.gz fasta.fq plain.zst orphans",
+    );
     sandbox.assert_same("found", "expected", "other formats");
 }
 

@@ -92,7 +92,9 @@ fn files() -> Sandbox {
         ("line", b"\n".into()),
     ];
     files.into_iter().for_each(|(name, bytes)| sandbox.write(name, bytes));
-    ["none.fq.gz", "NONE.FQ.XZ", "none.bam", "none.cram", "empty.fq"].iter().for_each(|name| sandbox.write(name, ""));
+    ["none.fq.gz", "NONE.FQ.XZ", "none.bam", "none.cram", "empty.fq", "empty_unpaired.fq"]
+        .iter()
+        .for_each(|name| sandbox.write(name, ""));
     sandbox
 }
 
@@ -175,8 +177,8 @@ fn every_command_refuses_every_kind_of_damage_in_every_format() {
 fn every_job_takes_whole_files_and_takes_any_mates_as_single_reads() {
     let sandbox = files();
     for (number, job) in JOBS.iter().enumerate() {
-        sandbox.run(&format!("{job} -o whole{number} -1 a_R1.fq -2 second.fq empty.fq other.fq genome.fa"));
-        let with_copy = "-1 a_R1.fq -2 second.fq empty.fq other.fq genome.fa whole.cram";
+        sandbox.run(&format!("{job} -o whole{number} -1 a_R1.fq -2 second.fq empty_unpaired.fq other.fq genome.fa"));
+        let with_copy = "-1 a_R1.fq -2 second.fq empty_unpaired.fq other.fq genome.fa whole.cram";
         sandbox.run(&format!("{job} -o cram{number} --allow-overlaps {with_copy}"));
         sandbox.run(&format!("{job} -o single{number} --single a_R1.fq a_R2.fq"));
         sandbox.run(&format!("{job} -o odd{number} --single --interleaved odd.fq"));

@@ -380,7 +380,7 @@ fn bam_and_cram_give_the_assembly_of_the_same_reads_as_fastq() {
     sandbox.run(&format!("{CLUSTER} --allow-overlaps run_1.bam run_2.bam"));
     assert_eq!(sandbox.json("found/run.json")["pairs"], texts[0].lines().count() / 2);
     assert!(sandbox.fail(&format!("{CLUSTER} run.cram")).contains("--cram-reference"));
-    assert!(sandbox.fail(&format!("{CLUSTER} -1 run_1.bam -2 run_2.bam")).contains("among the READS"));
+    assert!(sandbox.fail(&format!("{CLUSTER} -1 run_1.bam -2 run_2.bam")).contains("must be FASTQ or FASTA"));
 
     samtools("view -b -f 64 -o first.bam -U second.bam run_2.bam");
     for command in ["reference --force -o found", CLUSTER] {

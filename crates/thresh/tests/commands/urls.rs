@@ -71,3 +71,26 @@ fn the_kept_reads_of_an_object_that_is_refused_serve_as_those_of_a_file_that_is_
         assert!(sandbox.fail(&format!("{ASSEMBLE} -o new {url}")).contains(&status.to_string()));
     }
 }
+
+#[test]
+fn a_job_waits_out_an_outage_at_its_start() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let (url, served) = serve(sandbox.read("0.fq").into(), "0.fq");
+    served.lock().faults = vec![Some(Fault::Status(503)); 12];
+    sandbox.run(&format!("{ASSEMBLE} -o out {url}"));
+    sandbox.run(&format!("{ASSEMBLE} -o expected 0.fq"));
+    assert_eq!(sandbox.read("out/contigs.fa"), sandbox.read("expected/contigs.fa"));
+}
+
+#[test]
+fn an_input_without_a_byte_is_refused_beside_others() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    sandbox.write("failed.fq", "");
+    for input in ["failed.fq", &serve(Vec::new(), "bucket/folder/").0] {
+        for command in ["assemble", "count", "reference"] {
+            assert!(sandbox.fail(&format!("{command} -o out 0.fq {input}")).contains("is empty"));
+        }
+    }
+}

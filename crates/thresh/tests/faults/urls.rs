@@ -56,3 +56,17 @@ fn an_object_that_is_replaced_before_a_job_resumes_is_not_mixed_with_its_saved_r
     job.start_all();
     job.fails_saying(&[FILE]);
 }
+
+#[test]
+fn an_outage_of_one_server_costs_no_host() {
+    let (mut job, [first, _]) = start();
+    job.run_until([1], EARLY);
+    let sound = std::mem::replace(&mut first.lock().faults, vec![Some(Fault::Status(503)); 100_000]);
+    job.release_all();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(14));
+        first.lock().faults = sound;
+    });
+    let faults = job.succeeds().job.faults;
+    assert!(faults.is_empty(), "{faults:?}");
+}

@@ -237,8 +237,8 @@ fn across_hosts_the_same_content_must_have_the_same_path() {
         let (succeeded, log) = run_peers(&sandbox, "-o out", &["--host a 0.fq", &format!("--host b {other}")]);
         assert!(!succeeded && log.contains(remedy), "{log}");
     }
-    ["none-a", "none-b"].iter().for_each(|name| sandbox.write(name, ""));
-    assert!(run_peers(&sandbox, "-o out 0.fq", &["--host a none-a", "--host b none-b"]).0);
+    ["orphans-a", "orphans-b"].iter().for_each(|name| sandbox.write(name, ""));
+    assert!(run_peers(&sandbox, "-o out 0.fq", &["--host a orphans-a", "--host b orphans-b"]).0);
     sandbox.assert_same("out", "expected", "with one path on two hosts");
 }
 
@@ -372,11 +372,11 @@ fn another_jobs_saved_reads_wait_until_it_is_resumed() {
 #[test]
 fn peers_do_not_resume_the_old_job_without_a_node_whose_reads_have_changed() {
     let sandbox = sandbox();
-    sandbox.write("none.fq", "");
+    sandbox.write("orphans.fq", "");
     assert!(run_peers(&sandbox, "--keep-state -o first", &["0.fq", "", "1.fq"]).0);
-    let (succeeded, log) = run_peers(&sandbox, "--state-dir first/state -o out", &["0.fq", "", "none.fq"]);
+    let (succeeded, log) = run_peers(&sandbox, "--state-dir first/state -o out", &["0.fq", "", "orphans.fq"]);
     assert!(!succeeded && log.contains("start afresh with --force"), "{log}");
-    assert!(run_peers(&sandbox, "--state-dir first/state -o out --force", &["0.fq", "", "none.fq"]).0);
+    assert!(run_peers(&sandbox, "--state-dir first/state -o out --force", &["0.fq", "", "orphans.fq"]).0);
     sandbox.assert_same("out", "expected", "with the new reads");
 }
 

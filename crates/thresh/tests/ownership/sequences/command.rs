@@ -150,8 +150,8 @@ impl Command {
         match self.input {
             Input::Files => {}
             Input::Truncated => reads[0] = "cut.fq".to_owned(),
-            Input::EmptyFile => reads = ["empty.fq", "", ""].map(str::to_owned),
-            Input::Pipe | Input::EmptyPipe => reads = ["-", "empty.fq", "void.fq"].map(str::to_owned),
+            Input::EmptyFile => reads = ["empty_1U.fq", "", ""].map(str::to_owned),
+            Input::Pipe | Input::EmptyPipe => reads = ["-", "empty_1U.fq", "void_2U.fq"].map(str::to_owned),
         }
         let share = |process| reads.iter().skip(process).step_by(processes).map(String::as_str).collect::<Vec<_>>();
         let parts = if self.parts { "--parts" } else { "" };

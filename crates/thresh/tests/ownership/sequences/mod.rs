@@ -105,7 +105,7 @@ fn with_reads(sandbox: Sandbox) -> Sandbox {
             .for_each(|file| sandbox.write(&format!("{sample}{file}.fq"), (0..150).map(&mut pair).collect::<String>()));
     }
     sandbox.write("cut.fq", &sandbox.read("a0.fq")[..20_000]);
-    ["empty.fq", "void.fq"].iter().for_each(|name| sandbox.write(name, ""));
+    ["empty_1U.fq", "void_2U.fq"].iter().for_each(|name| sandbox.write(name, ""));
     sandbox
 }
 
