@@ -1,6 +1,6 @@
 # Leading on whole real genomes: ends that overlap, and uneven variants
 
-**The least overlap and the reach of one read [have since changed](thin-samples.md#the-rules-for-mostly-unique-genomes-again).**
+**The reach of one read [has since changed](thin-samples.md#the-rules-for-mostly-unique-genomes-again), and several of these rules [were withdrawn](undoing-risky-joins.md).**
 
 ## The problem
 

@@ -201,7 +201,7 @@ fn merge_alleles<const W: usize>(
 ) -> Result<(DepthSurvey, PairRules)> {
     let (survey, summary) = (graph.survey(copy_tenths)?, context.reads.summary);
     let rules = survey.rules(context.options, k, |k| summary.kmers(k)).after(round);
-    if rules.collapses {
+    if rules.merges_bubbles() {
         graph.merge_alleles(&rules)?;
     }
     Ok((survey, rules))

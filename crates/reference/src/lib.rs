@@ -146,7 +146,7 @@ fn checked_graph(reads: &Reads, options: &Options, facts: &ReadFacts, guessed: &
     // The cluster has merged any alleles by now.
     let Ok(checked) = Check::new(options, graph.k, rules.copy_tenths).run(facts, &depths, || {
         let of_pairs = pairs::rules(graph, reads, options, Some(rules));
-        let merged = (has_pairs && of_pairs.collapses).then(|| pairs::merge_alleles(graph, &of_pairs));
+        let merged = (has_pairs && of_pairs.merges_bubbles()).then(|| pairs::merge_alleles(graph, &of_pairs));
         Ok::<_, Infallible>(second_genome::plain_depths(merged.as_ref().unwrap_or(graph)))
     });
     let Some(corrected) = Series::corrected(options, facts, guessed, has_pairs, checked.copy_tenths) else {

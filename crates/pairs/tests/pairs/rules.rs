@@ -13,6 +13,11 @@ fn contigs(pairs: &[Pair], options: &Options) -> Vec<Letters> {
     sequences(&assemble(&Reads::from_pairs(pairs.to_vec()), options).contigs)
 }
 
+/// `-k` turns off the rules for mostly unique genomes, so a risky join is tried under both.
+fn with_k_and_by_default() -> [Options; 2] {
+    [options(K), Options { min_contig_len: 100, ..Options::DEFAULT }]
+}
+
 /// Unique stretches of 2,000 bases, with the given sequences between them.
 fn around(rng: &mut Rng, between: &[&[u8]]) -> Letters {
     let mut genome = random(rng, 2000);
@@ -123,16 +128,16 @@ fn a_gap_in_the_coverage_of_kmers_is_bridged() {
     }
 }
 
-/// Assembles a genome in which only a single read covers the `dip` bases from 3,000 on, and holds no k-mer before them.
+/// Assembles a genome in which only a single read covers the `dip` bases from 3,000 on, and so many `before` them, which hold no k-mer.
 /// Its mate lies before the dip, and other pairs span it. Gives the length of the longest contig.
-fn across_a_dip(rng: &mut Rng, dip: usize) -> usize {
+fn across_a_dip(rng: &mut Rng, before: usize, dip: usize, options: &Options) -> usize {
     let genome = random(rng, 6000);
     let mut pairs = Sequencer { error_spacing: usize::MAX, ..Sequencer::USUAL }.pairs(rng, &genome);
     let pair_at = |start: usize| [genome[start - 300..][..100].to_vec(), reverse_complement(&genome[start..][..100])];
     let is_in_dip = |read: &Letters| (3000 - 19..3000 + dip).any(|at| occurs_in(&genome[at..][..20], read));
     pairs.retain(|pair| !pair.iter().any(is_in_dip));
-    pairs.extend([2899, 2900, 2975, 3000 + dip, 3001 + dip].map(pair_at));
-    let contigs = contigs(&pairs, &options(K));
+    pairs.extend([2899, 2900, 3000 - before, 3000 + dip, 3001 + dip].map(pair_at));
+    let contigs = contigs(&pairs, options);
     assert!(contigs.iter().all(|contig| occurs_in(contig, &genome)));
     contigs[0].len()
 }
@@ -140,8 +145,11 @@ fn across_a_dip(rng: &mut Rng, dip: usize) -> usize {
 #[test]
 fn one_read_carries_a_contig_across_a_short_dip_but_not_across_a_long_one() {
     for mut rng in SEEDS.map(Rng::with_seed) {
-        assert!(across_a_dip(&mut rng, 12) > 5900);
-        assert!(across_a_dip(&mut rng, 30) < 3100);
+        // The default's first round has k-mers of 25 bases.
+        for (before, options) in [25, 20].into_iter().zip(with_k_and_by_default()) {
+            assert!(across_a_dip(&mut rng, before, 12, &options) > 5900);
+            assert!(across_a_dip(&mut rng, before, 30, &options) < 3100);
+        }
     }
 }
 
@@ -154,9 +162,10 @@ fn reads_that_overlap_by_less_than_a_seed_close_a_gap_that_pairs_span() {
             |start: usize| [genome[start - 300..][..100].to_vec(), reverse_complement(&genome[start..][..100])];
         pairs.retain(|pair| pair.iter().all(|read| !(2981..3000).any(|at| occurs_in(&genome[at..][..20], read))));
         pairs.extend([2899, 2900, 3000 - overlap, 3001 - overlap].map(pair_at));
-        let contigs = contigs(&pairs, &options(K));
-        assert!(contigs.iter().all(|contig| occurs_in(contig, &genome)));
-        assert_eq!(contigs[0].len() > 5900, overlap == 11);
+        for contigs in with_k_and_by_default().map(|options| contigs(&pairs, &options)) {
+            assert!(contigs.iter().all(|contig| occurs_in(contig, &genome)));
+            assert_eq!(contigs[0].len() > 5900, overlap == 11);
+        }
     }
 }
 
@@ -197,6 +206,36 @@ fn chimeric_pairs_and_their_duplicates_make_no_join() {
         let contigs = contigs(&pairs, &options(K));
         assert!(contigs.iter().all(|contig| occurs_in(contig, &left) || occurs_in(contig, &right)));
         assert_eq!(contigs.iter().filter(|contig| contig.len() > 2500).count(), 2, "a chromosome is missing");
+    }
+}
+
+/// Checks that two molecules stay apart, of which one ends in the `shared` bases that the other begins with. A chimeric fragment that
+/// passes from one into the other comes so many times.
+fn assert_molecules_stay_apart(rng: &mut Rng, shared: usize, chimeras: usize) {
+    let both = random(rng, 6000);
+    let pair = |fragment: &[u8]| [fragment[..100].to_vec(), reverse_complement(&fragment[fragment.len() - 100..])];
+    let mut pairs = vec![pair(&both[2700..3100]); chimeras];
+    for molecule in [&both[..3000 + shared], &both[3000..]] {
+        pairs.extend(Sequencer::USUAL.pairs(rng, molecule));
+        let at_ends = [380, 400, 420].into_iter().flat_map(|len| [&molecule[..len], &molecule[molecule.len() - len..]]);
+        pairs.extend(at_ends.map(pair));
+    }
+    for options in with_k_and_by_default() {
+        assert_eq!(Vec::from_iter(contigs(&pairs, &options).iter().map(Vec::len)), [3000 + shared, 3000]);
+    }
+}
+
+#[test]
+fn molecules_that_share_up_to_fifteen_bases_at_their_ends_are_not_joined() {
+    for (mut rng, shared) in SEEDS.map(Rng::with_seed).zip((12..=15).cycle()) {
+        assert_molecules_stay_apart(&mut rng, shared, 0);
+    }
+}
+
+#[test]
+fn a_chimeric_pair_and_its_duplicates_join_no_ends_that_do_not_overlap() {
+    for (mut rng, shared) in SEEDS.map(Rng::with_seed).zip(0..8) {
+        assert_molecules_stay_apart(&mut rng, shared, 50);
     }
 }
 

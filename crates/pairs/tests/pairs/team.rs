@@ -57,7 +57,7 @@ pub fn join_with_memos(
             let (graph, rules) = with_width!(k, W => {
                 let mut graph = EditableGraph::<W>::new(team, unitigs)?;
                 let rules = graph.survey(None)?.rules(options, k, |k| summary.kmers(k));
-                if rules.collapses {
+                if rules.merges_bubbles() {
                     graph.merge_alleles(&rules)?;
                 }
                 (graph.finish(Vec::new())?.0, rules)

@@ -41,7 +41,7 @@ pub fn contigs(
     round: Option<&Rules>,
 ) -> Result<(Scaffolded, Option<DistantPairs>), Unusable> {
     let (k, rules) = (graph.k, rules(graph, reads, options, round));
-    if rules.collapses {
+    if rules.merges_bubbles() {
         *graph = merge_alleles(graph, &rules);
     }
     let coverages = graph.unitigs.par_iter().map(|unitig| unitig.corrected(&rules)).collect();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use thresh_rules::UnitigEnd;
+use thresh_rules::pairs::overlaps::seeds;
 use thresh_rules::pairs::tips::{Overlap, TIP_CONTEXT, Tip, sole_overlap};
 
 use super::anchors::Anchors;
@@ -16,13 +17,12 @@ pub(super) fn tip(anchors: &Anchors, ends: &[Extended], end: usize) -> Tip {
 }
 
 pub(super) fn join_overlaps(layout: &mut Layout, anchors: &Anchors, ends: &[Extended]) {
-    let is_compared = |&end: &usize| {
+    let (rules, open) = (&anchors.rules, (0..ends.len()).filter(|&end| layout.is_free(end)));
+    let tips = Vec::from_iter(open.map(|end| {
         let Extended { extension, path, .. } = &ends[end];
-        layout.is_free(end) && anchors.rules.seeks_overlap(anchors.coverage(end / 2), extension.stop, !path.is_empty())
-    };
-    let tips = Vec::from_iter((0..ends.len()).filter(is_compared).map(|end| tip(anchors, ends, end)));
-    let rules = anchors.rules.for_overlaps(tips.len() as u64);
-    let mut seeds = Vec::from_iter(tips.iter().flat_map(|tip| rules.seeds(tip).map(move |seed| (seed, tip))));
+        (tip(anchors, ends, end), rules.seeks_overlap(anchors.coverage(end / 2), extension.stop, !path.is_empty()))
+    }));
+    let mut seeds = Vec::from_iter(tips.iter().flat_map(|(tip, seeks)| seeds(tip, *seeks).map(move |it| (it, tip))));
     seeds.sort_unstable_by_key(|it| it.0.word);
 
     let mut found = BTreeMap::<UnitigEnd, Vec<Overlap>>::new();

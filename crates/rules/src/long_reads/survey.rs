@@ -66,7 +66,7 @@ impl Survey {
     pub fn new(rules: &PairRules) -> Self {
         let keeps_alleles = rules.keeps_alleles;
         Self {
-            is_inbred: !(rules.may_be_heterozygous || rules.may_have_alleles || keeps_alleles),
+            is_inbred: !(rules.may_be_heterozygous || rules.collapses || keeps_alleles),
             keeps_alleles,
             ..Self::default()
         }

@@ -19,14 +19,17 @@ use crate::Coverage;
 /// k-mers would add little.
 const MOST_KMERS_COUNTED: u64 = 500;
 /// The least odds, in tenths, at which an end takes its neighbours for alleles, if its anchor has merged
-/// alleles or the whole sample is heterozygous, or if they meet again in a mostly unique genome.
+/// alleles or the whole sample is heterozygous.
 const LEAST_ODDS: i64 = 10;
 /// The same elsewhere, where a place needs far better evidence of its own.
 const LEAST_ODDS_IF_INBRED: i64 = 100;
 /// The least odds at which a bubble of a mostly inbred sample is merged. In a heterozygous one, even odds are enough.
 const LEAST_BUBBLE_ODDS_IF_INBRED: i64 = 120;
-/// The same in a mostly unique genome.
-const LEAST_BUBBLE_ODDS_IF_UNIQUE: i64 = 30;
+/// The same for a *lone* bubble of a mostly unique genome.
+const LEAST_BUBBLE_ODDS_IF_LONE: i64 = 30;
+/// Such a bubble has a flank of so many k-mers, which few duplicates have without a difference. Between shorter flanks, it may as well
+/// tell two copies apart that are both read thinly, as in plasmids or near the terminus of a growing culture.
+const LEAST_KMERS_BESIDE_LONE_BUBBLE: u64 = 8000;
 /// A fork counts as having at least this depth, and each branch half of it. Some repeats are read thinly in all of their copies, and
 /// two of those would otherwise seem the surest of alleles. `journal/thin-forks.md` has the figures.
 const LEAST_DEPTH_OF_FORK: Depth = Depth::percent(95);
@@ -65,7 +68,7 @@ impl PairRules {
     /// merged in that anchor, and anywhere in a sample that is heterozygous throughout. A few stray variants
     /// in a sample without alleles say nothing about the next place.
     pub(super) fn expects_alleles(&self, anchor_has_alleles: bool) -> bool {
-        self.may_have_alleles && (anchor_has_alleles || self.is_heterozygous)
+        self.collapses && (anchor_has_alleles || self.is_heterozygous)
     }
 
     /// Whether a variant in a small part of the reads is taken for one, though the depth of the anchor says nothing for one copy. That of a real
@@ -77,7 +80,7 @@ impl PairRules {
     /// How much more likely a unitig is to have `expected` as its true depth than twice that, as a log-odds ratio in
     /// tenths. All *odds* in these rules are such natural logarithms, so 0 means even odds. This is Myers' A-statistic:
     /// the reads that it is expected to have, less ln 2 times those that it has.
-    fn odds(&self, kmers: u64, depth: Depth, expected: Depth) -> i64 {
+    pub(super) fn odds(&self, kmers: u64, depth: Depth, expected: Depth) -> i64 {
         let read_starts = (kmers.min(MOST_KMERS_COUNTED) + self.kmers_per_read - 1) as i64;
         let excess = 1000 * expected.parts() - 693 * depth.parts();
         read_starts * self.copy_tenths as i64 * excess / (1000 * Depth::ONE.parts() * self.kmers_per_read as i64)
@@ -88,6 +91,11 @@ impl PairRules {
         self.odds(unitig.kmers, self.depth(unitig), Depth::ONE)
     }
 
+    /// Whether any bubble may be merged. Even a haploid has a few variants in a part of its reads.
+    pub fn merges_bubbles(&self) -> bool {
+        self.collapses || self.is_mostly_unique
+    }
+
     /// Which arm of a bubble is taken out of the graph, if they are alleles. It is the one with fewer reads, so the longer
     /// allele of an indel usually stays.
     pub fn merged_arm(&self, Bubble { arms, flanks }: Bubble) -> Option<usize> {
@@ -95,12 +103,16 @@ impl PairRules {
         let of_arms: i64 = of_arms.into_iter().sum();
         let odds = of_arms + flanks.map(|flank| self.odds_of_one_copy(flank)).into_iter().sum::<i64>();
         // Where alleles are rare, a flank of one copy beside two deep arms is more likely to lack a branch.
-        let least = if self.is_mostly_unique { LEAST_BUBBLE_ODDS_IF_UNIQUE } else { LEAST_BUBBLE_ODDS_IF_INBRED };
-        let are_alleles = if self.is_heterozygous { odds >= 0 } else { of_arms >= 0 && odds >= least };
+        let is_lone = self.is_mostly_unique && flanks.iter().any(|it| it.kmers >= LEAST_KMERS_BESIDE_LONE_BUBBLE);
+        let are_alleles = match is_lone {
+            _ if self.is_heterozygous => odds >= 0,
+            true => of_arms >= 0 && odds >= LEAST_BUBBLE_ODDS_IF_LONE,
+            false => of_arms >= 0 && odds >= LEAST_BUBBLE_ODDS_IF_INBRED && self.collapses,
+        };
         // The depth of a real library is too uneven to count on, but two copies are seldom read so unequally.
         let [one, other] = arms.map(|arm| self.depth(arm));
         let are_uneven = one.min(other) <= Depth::HALF && 2 * one.min(other).parts() <= one.max(other).parts();
-        let are_alleles = are_alleles || self.is_mostly_unique && are_uneven;
+        let are_alleles = are_alleles || are_uneven && (is_lone || self.is_mostly_unique && self.collapses);
         let lesser = usize::from(arms[1].total_count < arms[0].total_count);
         let own_bases = (arms[lesser].kmers as usize).saturating_sub(self.k - 1);
         // No contig is shorter than k.
@@ -135,9 +147,8 @@ impl PairRules {
         } else {
             ODDS_OF_A_STEP
         };
-        let is_likely = self.expects_alleles(anchor.has_alleles) || self.is_mostly_unique && course == Course::Meeting;
-        let least = if is_likely { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
-        of_anchor + of_neighbours + of_course >= least && (is_likely || self.may_have_alleles)
+        let least = if self.expects_alleles(anchor.has_alleles) { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
+        of_anchor + of_neighbours + of_course >= least
     }
 
     /// Whether a chain of `len` bases, without its flanks, is an alternate. Forks have refused so many of its ends, and its
@@ -177,11 +188,7 @@ mod tests {
             depth: Depth::percent(percent / 2),
         });
         let anchor = Coverage::new(100, 20 * u64::from(percent));
-        PairRules { is_heterozygous: true, may_have_alleles: true, collapses: true, ..rules }.are_alleles(
-            anchor,
-            [&one, &other],
-            course,
-        )
+        PairRules { is_heterozygous: true, collapses: true, ..rules }.are_alleles(anchor, [&one, &other], course)
     }
 
     #[test]

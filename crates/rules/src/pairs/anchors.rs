@@ -154,7 +154,6 @@ impl DepthSurvey {
             kmers_per_read,
             is_heterozygous,
             may_be_heterozygous: is_heterozygous || outnumber && half_depth >= LEAST_THIN_ALLELES,
-            may_have_alleles: collapses,
             is_mostly_alleles: is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths, 1),
             is_highly_heterozygous,
             is_mostly_unique: false,
@@ -215,8 +214,7 @@ impl Depth {
 impl PairRules {
     /// The same rules, with what is known of the round that has built the graph.
     pub fn after(self, round: &Rules) -> Self {
-        let is_mostly_unique = round.has_pairs && round.is_mostly_unique;
-        Self { is_mostly_unique, collapses: self.collapses || is_mostly_unique, ..self }
+        Self { is_mostly_unique: round.has_pairs && round.is_mostly_unique, ..self }
     }
 
     /// Whether the reads are thin, and yet the graph shows no alleles. Chance then decides how deep a short unitig is, and

@@ -22,14 +22,18 @@ const MOST_KMERS_TOLD: i32 = 1500;
 const FAINT_RATIO: i64 = 3;
 /// The same beside a short anchor of at most a few copies.
 const SURELY_FAINT_RATIO: i64 = 4;
+/// The same beside a long anchor of one copy, in a mostly unique genome without alleles. Such a neighbour is of a second strain or a plasmid.
+const RATIO_OF_STRAIN: i64 = 2;
 /// An anchor is on one strand if one end has so many mates, and [`MATES_PER_STRAY`] more for each that the other has. Chance
 /// does that to fewer than one in two thousand.
 const LEAST_MATES_OF_ONE_STRAND: u64 = 12;
 const MATES_PER_STRAY: u64 = 6;
 /// No chain of errors has more than so many times k k-mers.
 const LONGEST_CHAIN_OF_ERRORS: u64 = 4;
-/// The least odds of one copy, in tenths, at which an anchor may have its neighbour at any two distances.
-const LEAST_ODDS_OF_LARGE_INDEL: i64 = 100;
+/// From these odds on, in tenths, an anchor surely has one copy.
+const LEAST_ODDS_OF_ONE_COPY: i64 = 100;
+/// An anchor has two copies for the one of its neighbour if the odds of its having one are at most these, in tenths.
+const MOST_ODDS_OF_TWO_COPIES: i64 = -50;
 /// Only mates reach a neighbour that is more than so many bases away.
 pub(super) const FAR_BASES: i32 = 100;
 /// So many k-mers in a row mostly have one that is indexed.
@@ -150,7 +154,8 @@ impl PairRules {
     ///
     /// Pieces of a plastid also lie in the mitochondrion and the nucleus, at a fraction of its depth. An end does not
     /// count the connections to such faint relatives, if it has a neighbour as deep as itself. But if a short anchor has
-    /// at most a few copies, a neighbour may be faint by chance, so it must be fainter still.
+    /// at most a few copies, a neighbour may be faint by chance, so it must be fainter still. Beside a long one that cannot
+    /// have two copies, less will do.
     ///
     /// An anchor that is [doubted](ConnectedEnd::is_doubted) is stepped over like a repeat.
     #[inline]
@@ -158,8 +163,11 @@ impl PairRules {
         let ConnectedEnd { end, anchor, is_doubted, connections } = connected;
         let Some(deepest) = connections.iter().map(|it| it.depth).max() else { return Verdict::Open };
         let depth = self.depth(anchor);
-        let may_be_few_copies = anchor.kmers <= LONGEST_REPEAT_KMERS && depth < Depth::percent(400);
-        let ratio = if may_be_few_copies { SURELY_FAINT_RATIO } else { FAINT_RATIO };
+        let ratio = match anchor.kmers <= LONGEST_REPEAT_KMERS {
+            true if depth < Depth::percent(400) => SURELY_FAINT_RATIO,
+            false if self.is_mostly_unique && !self.collapses && self.is_surely_one_copy(anchor) => RATIO_OF_STRAIN,
+            _ => FAINT_RATIO,
+        };
         let counts = |it: &&Connection| ratio * it.depth.parts() >= deepest.min(depth).parts();
         let first = connections.iter().position(|it| counts(&it)).expect("the deepest neighbour is not faint");
         if is_doubted {
@@ -189,10 +197,13 @@ impl PairRules {
         if branches.zip(&ways).filter(|it| it.0 != best).all(is_allele) { Verdict::Alleles(best) } else { repeat(best) }
     }
 
+    fn is_surely_one_copy(&self, anchor: Coverage) -> bool {
+        self.odds_of_one_copy(anchor) >= LEAST_ODDS_OF_ONE_COPY
+    }
+
     /// Whether two haplotypes can explain why the neighbour of an anchor is at two distances that differ by `bases`.
     fn allows_indel(&self, anchor: Coverage, bases: i32) -> bool {
-        let is_likely =
-            bases.abs() <= LONGEST_SMALL_INDEL || self.odds_of_one_copy(anchor) >= LEAST_ODDS_OF_LARGE_INDEL;
+        let is_likely = bases.abs() <= LONGEST_SMALL_INDEL || self.is_surely_one_copy(anchor);
         bases == 0 || self.expects_alleles(anchor.has_alleles) && is_likely
     }
 
@@ -201,8 +212,6 @@ impl PairRules {
     /// Two ends are joined if both offer, and if they [may overlap](Self::may_overlap).
     ///
     /// Only mates reach a far neighbour, and may have strayed. The end's own extension must then find it too, if it is long enough.
-    /// An anchor of over three copies whose one neighbour has one copy has others that were not seen. In a tandem array, that is the
-    /// anchor itself.
     #[inline]
     pub fn offers_join(
         &self,
@@ -218,12 +227,23 @@ impl PairRules {
             && within_neighbour >= KMERS_PER_PROBE
             && !self.expects_alleles(anchor.has_alleles)
             && connections.iter().all(|it| it.source != end);
-        let has_other_copies = self.depth(anchor) > Depth::percent(300) && !by.depth.is_deep();
         self.step_back(end, anchor, by).is_some()
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere
-            && !has_other_copies
+            && !self.has_unseen_neighbour(anchor, by)
             && !self.crosses_array(connected, len, by, bases)
+    }
+
+    /// Whether an anchor has more copies than its one neighbour, and so has another. In a tandem array, that is the anchor itself.
+    ///
+    /// The depth of a real library often doubles along one copy. So two copies count only if the neighbour is far. Too few
+    /// fragments may then reach the other one.
+    fn has_unseen_neighbour(&self, anchor: Coverage, by: &Connection) -> bool {
+        let depth = self.depth(anchor);
+        let has_two_copies = || self.odds(anchor.kmers, depth, by.depth.max(Depth::ONE)) <= MOST_ODDS_OF_TWO_COPIES;
+        depth.is_deep()
+            && !by.depth.is_deep()
+            && (depth > Depth::percent(300) || by.gap > FAR_BASES && has_two_copies())
     }
 
     /// How far the neighbour of an end lies from the anchor's other end. Gives `None` if it is the anchor itself, or covers it.
@@ -237,7 +257,7 @@ impl PairRules {
     /// the one that is spelt first. Even without alleles one may differ, since the last k-mers of a unitig are often the
     /// ones with an error.
     pub fn may_overlap(&self, mismatches: usize) -> bool {
-        mismatches <= if self.may_have_alleles { MOST_ALLELES_IN_OVERLAP } else { 1 }
+        mismatches <= if self.collapses { MOST_ALLELES_IN_OVERLAP } else { 1 }
     }
 }
 

@@ -227,8 +227,7 @@ impl Caller {
             Call::Stop(Stop::Repeat)
         } else if self.expects_minor_variants && top >= 2 * rival {
             Call::Allele(base)
-        } else if top >= 3 * rival || self.is_mostly_unique && !self.is_deep && rival == 2 && top > rival {
-            // Two mates that overlap share the errors of their fragment.
+        } else if top >= 3 * rival {
             Call::Contested(base)
         } else if self.is_deep {
             Call::Stop(Stop::Repeat)

@@ -58,8 +58,7 @@ mod tests {
     /// One copy has a count of 10, and a read has 90 k-mers.
     fn rules(is_heterozygous: bool) -> PairRules {
         let rules = DepthSurvey::new(Some(100)).rules(&Options::DEFAULT, 61, |k| 151 - k as u64);
-        let (may_be_heterozygous, may_have_alleles) = (is_heterozygous, is_heterozygous);
-        PairRules { is_heterozygous, may_be_heterozygous, may_have_alleles, collapses: is_heterozygous, ..rules }
+        PairRules { is_heterozygous, may_be_heterozygous: is_heterozygous, collapses: is_heterozygous, ..rules }
     }
 
     fn anchor(kmers: u64, mean: u64) -> Coverage {

@@ -8,9 +8,9 @@
 //!
 //! 1. **Survey the depths.** The [checked guess](crate::Check) gives the depth of one copy. A
 //!    [`DepthSurvey`] of all unitigs measures the GC bias. It also says whether
-//!    alleles are [collapsed](PairRules::collapses), unless the user has. In a mostly unique genome they are always looked for. From here on, every depth that is judged is
+//!    alleles are [collapsed](PairRules::collapses), unless the user has. From here on, every depth that is judged is
 //!    [corrected](PairRules::corrected) for the bias.
-//! 2. **Merge alleles**, if they are collapsed. Of each simple [`Bubble`] whose depths show two alleles, one arm is
+//! 2. **Merge alleles**, if [any are looked for](PairRules::merges_bubbles). Of each simple [`Bubble`] whose depths show two alleles, one arm is
 //!    [taken out](PairRules::merged_arm). The other [gains its reads](PairRules::merged_count), and becomes one unitig
 //!    with its flanks. The unitigs are then sorted and numbered again.
 //! 3. **Place the reads.** The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds. The index has those of
@@ -42,7 +42,7 @@
 //!    [offers](PairRules::offers_join) that to the other, and if the anchors [agree well enough](PairRules::may_overlap) where they
 //!    overlap. Where alleles are collapsed, an end is *refused* if it offers to join a fork that offers to join another.
 //!    In a mostly unique genome, the ends that are left are then joined if their last bases [overlap](overlaps). There, and in thin
-//!    reads, the pairs that lie in two anchors then [join further ends, and undo some joins](spans).
+//!    reads, the pairs that lie in two anchors then [join further ends](spans). In thin reads they also undo some joins.
 //!    Last, chains are joined through a repeat of two copies, if one of them [leads back to it](loops).
 //! 9. **Spell** each chain of joined anchors, with the sequence of each connection between them. A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. One that is
@@ -118,16 +118,15 @@ pub struct PairRules {
     pub is_heterozygous: bool,
     /// Whether it shows that, or would if the reads were not so thin.
     pub may_be_heterozygous: bool,
-    /// Whether it shows that a part of the sample may be, or the user has asked for alleles to be collapsed.
-    pub may_have_alleles: bool,
     /// Whether the haplotypes differ so much that most k-mers belong to only one of them.
     pub is_mostly_alleles: bool,
     /// Whether over two thirds do.
     pub is_highly_heterozygous: bool,
-    /// Whether the genome is [mostly unique](crate::RoundSpec::is_mostly_unique). Two similar sequences are then far more often
-    /// variants of one place than two copies, and a short overlap or a single read can tell what follows an end.
+    /// Whether the genome is [mostly unique](crate::RoundSpec::is_mostly_unique). A lone variant is then far more often
+    /// of one place than of two copies, and an overlap or a single read can tell what follows an end.
     pub is_mostly_unique: bool,
-    /// Whether alleles are looked for, and collapsed where they are found.
+    /// Whether alleles are looked for, and collapsed where they are found. They are if the graph shows that a part of the sample may
+    /// be heterozygous, or the user has asked for it.
     pub collapses: bool,
     /// Whether the user wants both alleles in the contigs.
     pub keeps_alleles: bool,

@@ -100,7 +100,7 @@ impl PairRules {
     /// Whether an anchor at this place can come next on a path, after its `last` hit or else after its source.
     fn may_follow(&self, last: Option<&Hit>, exit: UnitigEnd, start: i32, kmers: i32) -> bool {
         let first_free = last.map_or(1 - self.k as i32, |last| last.start + last.kmers);
-        if !self.may_have_alleles {
+        if !self.collapses {
             return start >= first_free;
         }
         let is_staggered = start >= first_free - MOST_COMMON_KMERS && start + kmers > first_free + LEAST_NEW_KMERS;

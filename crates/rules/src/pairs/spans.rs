@@ -6,7 +6,7 @@
 //! often too short to hold a read of such a pair, so the one behind it [passes its spans on](Lead).
 //!
 //! Spans also show false joins. Where two copies share a stretch, and each has a dip on another side of it, the graph or an extension leads from
-//! one copy into the other. That leaves two ends open, whose mates lie in the middle of a chain. So a join is undone if an open end
+//! one copy into the other. That leaves two ends open, whose mates lie in the middle of a chain. So in thin reads a join is undone if an open end
 //! has more spans to one of its ends than to all open ends.
 //!
 //! `journal/thin-samples.md` has the figures.
@@ -122,19 +122,16 @@ impl PairRules {
         };
         let mut lens = (LEAST_OVERLAP..=one.bases.len().min(other.bases.len())).filter(suits);
         let len = lens.next().filter(|_| [one.stop, other.stop] == [Stop::OutOfReads; 2] && lens.next().is_none())?;
-        let most_unsure = match self.is_mostly_unique {
-            true => usize::MAX,
-            false if are_of_chains && !has_short_anchor => MOST_UNCONFIRMED_WRITTEN,
-            false => 0,
-        };
+        let trusts_one_read = self.is_mostly_unique || are_of_chains && !has_short_anchor;
+        let most_unsure = if trusts_one_read { MOST_UNCONFIRMED_WRITTEN } else { 0 };
         Some(self.splice([one, other], len, most_unsure)).filter(|it| it.is_enough)
     }
 
     /// Which of some `joins` an open end undoes, if its tip overlaps no other. Its `spans` are without copies, and `open` are the open ones
     /// among their neighbours. `behind` is the end that its anchor's other end is joined to.
     ///
-    /// The other allele of a site is open beside a join too, so none is undone where there may be alleles. In a mostly unique genome, one
-    /// fragment is more often chimeric than the sign of a false join.
+    /// The other allele of a site is open beside a join too, and so is a second strain. So joins are undone only in thin reads without
+    /// alleles, where two copies often have such dips. In a mostly unique genome, one fragment is more often chimeric than the sign of a false join.
     pub fn undone_join(
         &self,
         (anchor, behind): (Coverage, Option<UnitigEnd>),
@@ -151,7 +148,7 @@ impl PairRules {
         });
         // The nearest anchor holds the most of its pairs.
         let nearest = joins.map(|it| it.ends).max_by_key(|&[end, _]| (spans_to(end).map(Span::in_anchors).min(), end));
-        nearest.filter(|_| !(self.may_be_heterozygous || anchor.has_alleles))
+        nearest.filter(|_| self.is_thin_and_inbred() && !anchor.has_alleles)
     }
 }
 

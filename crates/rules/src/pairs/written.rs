@@ -37,9 +37,7 @@ impl PairRules {
         };
         match role {
             Role::NoAnchor => true,
-            Role::Anchor if unitig.kmers <= k => {
-                self.depth(unitig) >= least_depth && !(has_hits && self.may_have_alleles)
-            }
+            Role::Anchor if unitig.kmers <= k => self.depth(unitig) >= least_depth && !(has_hits && self.collapses),
             Role::Anchor => {
                 let of_errors = Depth::percent(25)..Depth::percent(if self.is_heterozygous || self.keeps_alleles {
                     25

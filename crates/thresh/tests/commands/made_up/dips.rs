@@ -17,13 +17,13 @@ impl Sample {
 fn sides_that_overlap_by_far_less_than_k_are_joined_unless_chance_explains_it() {
     let mut sample = Sample::new(1);
     let genome = sample.random(70_000);
-    for (piece, overlap) in [16, 17, 20, 23, 13, 10, 0].into_iter().enumerate() {
+    for (piece, overlap) in [16, 17, 20, 23, 15, 12, 0].into_iter().enumerate() {
         sample.read_to_its_ends(&genome[10_000 * piece..][..10_000 + overlap]);
     }
     sample.assemble("");
     sample.assert_same_as_reference("");
     let (contigs, strands) = (sample.sequences("out/contigs.fa"), both_strands(&[genome]));
-    assert_eq!(Vec::from_iter(contigs.iter().map(|it| (it.len() + 500) / 1000)), [60, 10]);
+    assert_eq!(Vec::from_iter(contigs.iter().map(|it| (it.len() + 500) / 1000)), [50, 10, 10]);
     assert!(contigs.iter().all(|contig| strands.iter().any(|it| it.contains(contig))));
 }
 
@@ -67,4 +67,19 @@ fn a_second_strain_is_set_aside() {
     assert!(bases < 162_000 && n50 > 100_000, "{bases} and {n50}");
     let found = share_found(&[genome], &sample.sequences("out/contigs.fa"));
     assert!(found > 0.995, "{found}");
+}
+
+#[test]
+fn a_second_strain_that_is_far_apart_does_not_cut_the_main_one() {
+    for (seed, spacing, minor) in [(5, 33, 15), (6, 50, 18)] {
+        let mut sample = Sample::new(seed);
+        let genome = sample.random(200_000);
+        let other = sample.mutated(&genome, spacing);
+        sample.read(&genome, 60);
+        sample.read(&other, minor);
+        sample.assemble_seed(seed - 4, "");
+        let longest = &sample.sequences("out/contigs.fa")[..1];
+        let [found, own] = [share_found(&[genome.clone()], longest), share_found(longest, &[genome])];
+        assert!(found > 0.6 && own > 0.999, "{seed}: {found} and {own}");
+    }
 }

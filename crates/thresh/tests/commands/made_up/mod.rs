@@ -1,6 +1,7 @@
 //! Samples that are put together letter by letter, of which it is known what must be written and what must be said.
 
 mod circles;
+mod copies;
 mod dips;
 mod figures;
 mod guesses;

@@ -1,0 +1,66 @@
+# Undoing the risky joins of mostly unique genomes
+
+## The problem
+
+[The rules for whole real genomes](overlapping-ends.md) were judged by the NGA50 of two bacteria, and by awkward samples whose false joins were not counted. A tester then found that they
+[take thin sequence for an allele](bugs/thin-sequence-of-a-haploid-is-taken-for-an-allele.md), [join two copies of a repeat](bugs/ends-in-two-copies-of-a-short-repeat-are-joined.md) and
+[let a second strain cut the main one](bugs/second-strain-cuts-the-main-strain-into-pieces.md).
+
+Each rule was put behind a switch, and was kept only if it gained length on real reads and made no false join. The switches were not committed. Contigs were placed by the 31-mers that the true genome has once.
+A *far* jump is over 1 kb, or to another strand or molecule, and a *near* one is of 50 bases or more. A *wrong place* is a run of 31-mers that the genome lacks. Lengths are in kb, between far jumps.
+The *mixtures* are the real reads of *Listeria*, with substitutions in 17% to 42% of the fragments. Every figure is of one run.
+
+## Alleles
+
+| | Far jumps in MGH 78578 with plasmids at 0.35, 0.5 and 0.6 | In three growing cultures | auNGA of *Listeria*, *S. aureus* and four mixtures |
+|---|---|---|---|
+| `a0476b4d` | 2 | 0 | 79.1, 5.7, 48.2 |
+| `714e4fe5` | 19 | 3 | 98.3, 7.0, 76.6 |
+| **No fork is alleles or refuses an end, and an even bubble needs long flanks** | **1** | **0** | **98.3, 6.9, 76.6** |
+
+So the rules that did the harm gained nothing. Later rules of cleaning had taken over their work. I expected to need the depth of the anchors around a bubble, which its fork does not know.
+The length of its flanks does as well: the differences of a duplicate lie close together, or near its ends. One flank of 8,000 k-mers gave the same as two of 1,000, and also serves two variants that lie close.
+Asking that of uneven bubbles too cost *S. aureus* 1%, and took the auNGA of *H. pylori* beside another strain from 50 to 68.
+
+## Overlaps
+
+| Each on the rules above it | NGA50 of *Listeria* and *S. aureus* | Far jumps in twelve thin pieces of *Arabidopsis* |
+|---|---|---|
+| `714e4fe5` | 100.9, 4.8 | 32, and 18 with `a0476b4d` |
+| **Every open end is a rival** | 100.9, 4.8 | |
+| **16 bases and 30 bits; three reads do not outvote two** | 94.4, 4.7 | 19, with 36 bits and the other fixes |
+| **At most 20 bases of a join on one read** | 94.4, 4.6 | |
+
+| Not taken | What it gave |
+|---|---|
+| 40 bits; no overlap without a span | *Listeria* has 85.1; 65.2 |
+| No overlap for an end whose mates lie only elsewhere | No false join less in 16 thin samples, and 5% of the auNGA of the mixtures. It was built in both programs, and taken out again |
+| Two fragments for a spanned overlap of under 16 bases, in ample reads | The same on real reads. A simulated tagmented bacterium loses 19% of its auNG, and has no cut less |
+| No base of a join on one read of one side | *S. aureus* has 4.3, with 10 wrong places less of 472 |
+| An extension keeps nothing that only one read has | 85.1 and 4.2, which is 0.86 of `714e4fe5` |
+
+**The tests that held only under `-k`.** I expected them to pass by default once the rules for mostly unique genomes were off. Three still failed then, since the round at k=25 joins whatever overlaps by 24 bases.
+So `a0476b4d` would have failed them by default too. The test of a dip on one read now has a case that only the pairs can close, and that holds by default. So does the test of an overlap under a seed.
+The chimeric pair has a twin whose molecules share under 8 bases. In the last test, one true mate leads out of a repeat into the next anchor. The default still makes that join, which is right there. Only the last row above would forbid it.
+
+## A second strain
+
+| auNGA of the main strain | G27, SJM180 | ELS37, Puno120 | COL, RF122 | COL, N315 |
+|---|---|---|---|---|
+| `a0476b4d` | 77 | 134 | 101 | 10 |
+| `714e4fe5` | 18 | 63 | 300 | 51 |
+| **Joins are undone only in thin reads** | 53 | 136 | 300 | 849 |
+| That, and cleaning leaves the second strain alone | 33 | 122 | 281 | 666 |
+| **That first rule, and a neighbour of half the depth is faint** | 120 | 162 | | |
+
+In thin reads, undoing stays: without it, six samples had 15 far jumps for 12. In three tagmented ones it changed none.
+
+## Two copies
+
+| False joins | 200 of R B R B R | The same at 15x | 120 retrotransposons of two copies | At 15x | auNG of inbred `plant`, and under strong GC bias |
+|---|---|---|---|---|---|
+| `714e4fe5` | 12 | 17 | 8 | 7 | 31.2, 14.2 |
+| Odds of -20 for one copy end a contig | 0 | 11 | 0 | 4 | |
+| Odds of -5 | 0 | 3 | 0 | 0 | 27.7, 11.8 |
+| That, only across a gap | 0 | 3 | 0 | 0 | 30.8, 13.6 |
+| **That, only across over 100 bases** | 0 | 3 | 0 | | |
