@@ -78,8 +78,8 @@ fn a_second_strain_that_is_far_apart_does_not_cut_the_main_one() {
         sample.read(&genome, 60);
         sample.read(&other, minor);
         sample.assemble_seed(seed - 4, "");
-        let longest = &sample.sequences("out/contigs.fa")[..1];
-        let [found, own] = [share_found(&[genome.clone()], longest), share_found(longest, &[genome])];
+        let (longest, genome) = (&sample.sequences("out/contigs.fa")[..1], &[genome]);
+        let [found, own] = [share_found(genome, longest), share_found(longest, genome)];
         assert!(found > 0.6 && own > 0.999, "{seed}: {found} and {own}");
     }
 }
