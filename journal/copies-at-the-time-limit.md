@@ -35,7 +35,8 @@ A copy of an open stream also goes out of date: the job may resume on the same h
   A kept job would leave a partial copy that looks like its reads. So a job that has copies saves them at every orderly end.
 - **That a host can always bring its folder.** Over several allocations two hosts come with folders of one number. The second was renumbered and fetched another copy on top, so each node would have grown towards the whole job.
   A folder that its copy has whole is now dropped in that case. That was reasoned, and not seen.
-- **That a copy always has a record.** Three of the first 80 random series killed a task before it had written that, and the empty folder outlasted the success.
+- **That the rules for deleting a folder suit a copy.** In 3 of the first 80 random series, a stream's cut copy outlasted the success. I first blamed a copy that had no record yet, and mended that without reading the log.
+  It had batches and no manifest, which is a reason to keep any other folder.
 
 ## What a task promises
 

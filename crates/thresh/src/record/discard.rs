@@ -199,6 +199,9 @@ impl Cleanup {
         });
         let is_known_to_all =
             matches!(outcome, Outcome::Published(_)) && own_end.is_some_and(|it| !it.must_keep_record);
+        // A stream's copy gets its manifest last. Its node has fetched it all the same.
+        let is_cut_copy =
+            is_of_job && found.record.is_copy && found.manifests.is_empty() && (own_end.is_some() || end.is_none());
         match spent {
             Some(_) if found.is_spent() && own_end.is_some() && !is_known_to_all => self.give_up(folder, found),
             Some(saved) => {
@@ -210,6 +213,9 @@ impl Cleanup {
                 folder.remove()
             }
             None if found.is_spent() && is_known_to_all => folder.remove(),
+            None if is_cut_copy && matches!(outcome, Outcome::Published(it) if it.only_host.is_none()) => {
+                folder.remove()
+            }
             None if is_peer && !is_of_job && own_end.is_none() && (found.has_batches || found.is_spent()) => Ok(()),
             None => self.give_up(folder, found),
         }

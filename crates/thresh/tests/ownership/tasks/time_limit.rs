@@ -126,6 +126,10 @@ fn nor_does_one_that_is_not_whole() {
     sandbox.wait_for_members("-o out", 3);
     sandbox.run("submit -o out --stream early 0.fq");
     cut(&sandbox, tasks, &[0, 1, 2]);
+    // As if the cut had come a moment later.
+    let batches = sandbox.list("host-1/state/job-*/node-0").into_iter().find(|it| it.starts_with("batches-")).unwrap();
+    let [from, to] = ["host-1", "out"].map(|it| sandbox.path(&format!("{it}/state/job-*/node-0/{batches}")));
+    fs::copy(from, to).unwrap();
     assert_refused(&sandbox, 1, &[4, 5, 6], "", "no task finds any; resume it on n1,n2,n3 ");
     assert_resumes(&sandbox, 2, &[3, 4, 2]);
 }
