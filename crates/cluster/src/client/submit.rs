@@ -110,7 +110,11 @@ impl Client {
         let gathering = Duration::from_millis((self.nodes * streams().count()) as u64);
         let gathering = gathering.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
         let is_awaited = job_update.arguments.iter().any(|it| it.awaited_pipes.contains_key(&source.id));
-        let reading = job_update.arguments.as_ref().map(|it| it.reading).unwrap_or_default();
+        let reading = match job_update.arguments.as_ref().map(|it| it.reading).unwrap_or_default() {
+            // The batches are the same. Only what that release has taken whole must still pass when it is sent again.
+            Reading::Second if source.closed.is_none() => Reading::Current,
+            reading => reading,
+        };
         Ok(Submission {
             client: self,
             source: source.clone(),

@@ -401,6 +401,17 @@ fn a_state_that_was_moved_to_out_is_resumed_and_cleared_away() {
 }
 
 #[test]
+fn an_open_stream_of_the_second_release_refuses_a_file_that_lacks_its_last_mate() {
+    let case = Case::unpack(SECOND, "srun");
+    let _tasks = case.start_tasks(1, &format!("-o out --job-name s1 {FILES} {STREAMS}"));
+    case.wait_for_members("-o out", 3);
+    let pairs = case.read("both.fq");
+    case.write("cut.fq", String::from_iter(pairs.split_inclusive('\n').take(12)));
+    let refusal = case.fail("submit -o out --stream open --interleaved cut.fq");
+    assert!(refusal.contains("the only one without a mate"), "{refusal}");
+}
+
+#[test]
 fn kept_long_reads_are_still_long_reads() {
     let (case, reads) = (Case::unpack(THIRD, "kept-long-reads"), format!("{FILES} --long-reads long.fa"));
     case.run(&format!("reference {OPTIONS} -o expected {reads}"));
