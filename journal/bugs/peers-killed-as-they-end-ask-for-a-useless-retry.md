@@ -9,6 +9,9 @@ said "start them", and exited with 75, at every retry. The contigs were right.
 
 **Fix.** If a node has found its job's result in OUT and the job cannot be taken up, the wait ends with 1, and the message says to ask `thresh check`. The nodes do not succeed by themselves, since the absent ones may name the next sample's reads by now.
 
-**What remains.** They first wait for `--pause-limit`, since a host may only be late, and their state stays until the user removes it.
+A node whose OUT then passes `thresh check` for its command gives up its folder, if its reads can be read again. The next try is refused at once, as on the hosts that had ended.
 
-**Test.** `peers_that_were_killed_as_they_ended_ask_for_no_retry`.
+**What remains.** They first wait for `--pause-limit`, and exit with 1. That cannot be mended. In one history the absent hosts have seen the job end. In the other they are late with the next sample's reads under the same name,
+and a success would pass the last sample's result off as that one's. The nodes that answer see the same in both. A stream's reads stay, and so does the folder of a host whose own OUT lacks the result.
+
+**Test.** `peers_that_were_killed_as_they_ended_ask_for_no_retry`, and `nor_do_they_keep_reads_that_can_be_read_again`.

@@ -25,7 +25,7 @@ use crate::sizing::resources::Resources;
 use crate::state::lock::{FolderLock, TIME_TO_DIE};
 use crate::state::sick_disk::SickDisk;
 use crate::state::{PEERS, SECRET, StateDir, unless_hung};
-use crate::{inputs, setup};
+use crate::{inputs, output, setup};
 
 /// Runs the node until the job ends.
 pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
@@ -67,11 +67,19 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     config.unconfirmed_streams.extend(attempt.pipes.unread());
     config.disk_room = Some(room_for(&config, Some(&state)));
     let listing_lock = state.write_peers(&config, &config.spec.peers, node_id)?;
+    let folder = disk.folder.clone();
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress: node_id == 0 };
     let end = node.run(attempt.pipes, hook)?;
     cleanup.run(&state, &end.outcome, Some(&end));
+    // It has waited in vain for peers that have seen the job end. Another sample's command would look the same, so it does not succeed.
+    let is_over = matches!(end.outcome, Outcome::Refused(_))
+        && claims.published.is_some_and(|it| !thresh_files::out::is_serving(&job.assembly.out, it))
+        && output::check_result(job).is_ok();
+    if is_over {
+        cleanup.give_up_finished(&folder).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    }
     drop((listing_lock, node_lock, lock));
-    if cleanup.removes_state(&end.outcome) {
+    if is_over || cleanup.removes_state(&end.outcome) {
         state.remove_if_unused();
     }
     end.into_result(job)

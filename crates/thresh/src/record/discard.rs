@@ -147,6 +147,12 @@ impl Cleanup {
         }
     }
 
+    /// Gives up a node's folder of a job whose whole result is in OUT, if its reads can be read again. The caller holds its lock.
+    pub fn give_up_finished(&self, folder: &NodeDir) -> Result<()> {
+        let found = self.read(folder)?.filter(|it| !self.keep_state && it.record.milestone != Milestone::Kept);
+        found.filter(|it| !is_only_copy(it)).map_or(Ok(()), |it| self.give_up(folder, it))
+    }
+
     /// Removes a folder that no node is to work in, if it `is_copied` whole to another. Gives whether it has done so.
     pub fn remove_if(&self, state: &StateDir, folder: &NodeDir, is_copied: impl FnOnce() -> bool) -> bool {
         self.lock_task(state, folder).is_ok_and(|_lock| is_copied() && folder.remove().is_ok())

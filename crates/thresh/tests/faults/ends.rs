@@ -112,6 +112,33 @@ fn peers_that_were_killed_as_they_ended_ask_for_no_retry() {
 }
 
 #[test]
+fn nor_do_they_keep_reads_that_can_be_read_again() {
+    let mut job = killed_after_publishing(Setup::nodes(3).without_stream(), false);
+    job.wipe(2);
+    job.setup.pause_limit = 3;
+    job.start_all();
+    job.all().for_each(|node| job.node(node).fails_saying(&["holds a finished"]));
+    assert!(job.all().all(|node| !job.disk(node).exists()));
+    SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(0).join(name)).unwrap());
+}
+
+/// This is open: see `journal/bugs/peers-killed-as-they-end-ask-for-a-useless-retry.md`.
+#[test]
+#[should_panic = "they have failed"]
+fn such_peers_are_expected_to_fail_to_succeed() {
+    let mut job = killed_after_publishing(Setup::nodes(3).without_stream(), false);
+    job.wipe(2);
+    job.setup.pause_limit = 3;
+    (0..2).for_each(|node| job.start_node(node));
+    let mut exits = Vec::new();
+    while exits.len() < 2 {
+        exits.extend(job.take_exits());
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    assert!(exits.iter().all(|(_, status, _)| status.success()), "they have failed");
+}
+
+#[test]
 fn a_node_that_finds_nobody_twice_asks_for_no_further_retry() {
     let mut job = finished_without_a_node(true);
     for code in [75, 1] {
