@@ -33,3 +33,6 @@ wait.
 **What no fix can do.** Back up all disks of a job whose stream is still empty. In one history a client then has reads acknowledged, and in the other none comes. Kill the job, restore the disks, and submit other reads.
 Every byte that any node or the new client can read is the same in both. The first history needs a refusal, and the second an acknowledgement. Every member records each batch, so one sound disk of the team tells the two apart.
 A record elsewhere would only be one more disk. [The script](../../tests/known/hosts/old-disks-let-other-reads-replace-acknowledged-ones.py) is expected to fail.
+
+An independent reader, a model, agreed for snapshots of blocks, and named two remedies for other restores. Neither was built. To ask for the user's word if all folders have new inodes would also stop every job whose state was moved to a larger disk.
+A receipt that `submit` keeps would tell the histories apart, but only for a client that comes again from the same host.

@@ -18,4 +18,12 @@ The user's home was weighed too. It has a quota, and is often on the very disk t
 
 **What no fix can do.** The loss of OUT ends the job, and so its allocation. If the site then wipes the place of the backups, the only disk that would have lasted is the lost one.
 To refuse such a job, a task would have to tell that site from one whose scratch space lasts, where it must run. Both look the same until the epilog.
+An independent reader of this argument, a model, found three things that it leaves out:
+
+| Remedy | What became of it |
+|---|---|
+| The job knows of the risk before it acknowledges anything, and said so only after a success | It now warns at its start, and names the remedy. That is no fix |
+| Take `/var/tmp` even if `TMPDIR` is set, since one for each job is just what sites wipe | Not built. It must have the room of the scratch space, since a stream's size is unknown, and a site sets `TMPDIR` mostly because it has not |
+| The survivors could copy their backups to a lasting place before they exit | Not built. They would first have to stop touching an OUT whose server is dead, and Slurm may kill them at any time |
+
 [The script](../../tests/known/tasks/lost-out-and-wiped-scratch-lose-acknowledged-reads.sh) is expected to fail.

@@ -30,3 +30,6 @@ fail without the fix in 8, 8 and 4 of their 8 seeds. [The script](../../tests/kn
 `a_flipped_bit_in_every_copy_and_a_lost_host_cost_no_batch` has the tester's case.
 
 **Cost.** A node of a job with streams may need 5 s more to leave. A job of files that waits or serves reads its disks for 2% of the time.
+
+**An independent reading** of this entry, by a model, agreed that two whole copies cannot outlive both faults, and named three remedies. None was built. More strips of parity would only raise the number of sectors that it takes.
+Parity across hosts would outlive any two losses in less room, and is another store. Three copies by default for streams would cost half as much again in disk and traffic, against a second fault that nothing promises to outlive.

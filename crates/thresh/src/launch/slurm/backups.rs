@@ -79,6 +79,13 @@ impl Backups {
         // OUT may have been rolled back or damaged. Its manifest would be written over the only one that knows of some closings.
         disk.folder.learn_from(&manifests, attempt.placement.identity.mark().job)?;
         disk.backup = Some(backup);
+        if let Some(server) = list.server.as_ref().filter(|_| has_streams && node == 0) {
+            tracing::warn!(
+                "OUT is stored on {server} alone, so acknowledged reads outlast that host only if {} outlasts the allocation; if \
+                 the site wipes that, give a --state-dir on the hosts' own disks that lasts",
+                state.path().display()
+            );
+        }
         Ok(Some(Self { state, locks, server: list.server.clone(), has_streams, patience: patience.clone() }))
     }
 

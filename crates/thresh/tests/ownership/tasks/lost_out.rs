@@ -244,6 +244,10 @@ fn outlast_the_host_that_stores_out(lasting_kind: &str, lost: [&str; 2]) {
 
     drop(start(1, [2, 3, 4], ""));
     let logs = sandbox.logs();
+    assert!(logs.contains("outlast that host only if /var/"), "{logs}");
+    let logs = String::from_iter(
+        logs.lines().filter(|it| !it.contains("outlast that host only if")).map(|it| format!("{it}\n")),
+    );
     let named = logs
         .split_whitespace()
         .find(|it| it.starts_with("/var/") && it.contains(".backup"))
