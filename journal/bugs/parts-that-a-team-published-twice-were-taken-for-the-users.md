@@ -17,5 +17,12 @@ The test failed 3 times of 3 with CI's message, and passed 3 of 3 with the fix. 
 
 **Tests.** The two in `crates/files/tests/swap/republishing.rs`, one of which kills the second publication at each call. Both fail without the fix. No test was changed.
 
-**What remains.** After a kill among those renames, the old manifest lists parts of both publications until the command is run again. The job has not succeeded then, and the manifest's
-checksums show the difference, but `cat` does not. Names that differ between publications would end that. They were not tried.
+## Parts that did not fit together
+
+After a kill among those renames, the old manifest listed parts of both publications until the command was run again. Its checksums showed the difference, but `cat` did not.
+
+**Fix.** A team counts its publications, and a part's name has that number, so no part that a manifest lists is replaced. The earlier ones go once the new manifest is in place, as those of earlier epochs do. A first publication has the names that it had.
+
+**Test.** `the_parts_that_the_manifest_lists_fit_together_after_any_kill`.
+
+**Cost.** The parts of both publications take room for a moment longer, and stay if a host is absent.

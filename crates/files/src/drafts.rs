@@ -35,6 +35,8 @@ pub struct Drafts {
     pub(crate) id: u64,
     pub(crate) reads: Option<u64>,
     pub(crate) epoch: u64,
+    /// See [`Drafts::in_turn`].
+    pub(crate) turn: u64,
     writer: u64,
 }
 
@@ -56,6 +58,7 @@ impl Drafts {
             id,
             reads: None,
             epoch,
+            turn: 0,
             writer,
         }
     }
@@ -68,6 +71,13 @@ impl Drafts {
     /// Gives the digest of the reads that the result is made of. One of other reads is another result, whatever its id.
     pub fn with_reads(mut self, reads: Option<u64>) -> Self {
         self.reads = reads;
+        self
+    }
+
+    /// Gives the number of times that this attempt has published before. It may divide the results otherwise this time, so its
+    /// parts get other names.
+    pub fn in_turn(mut self, turn: u64) -> Self {
+        self.turn = turn;
         self
     }
 

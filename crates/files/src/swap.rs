@@ -31,6 +31,8 @@ use crate::{destructive, name};
 
 /// The draft that a writer keeps locked from the start of its swap, to show that it is alive.
 const LOCK: &str = "lock";
+/// The last number in the name of a part has the rank in so many bits, and the [turn](Drafts::in_turn) above them.
+const RANK_BITS: u32 = 32;
 
 /// Puts back the old assembly in `out`, if a writer has died in the midst of replacing it.
 ///
@@ -79,7 +81,7 @@ impl Drafts {
     pub fn ensure_publishable(&self, files: &[Entry], results: &[&str], forfeited: Option<u64>) -> io::Result<()> {
         let names = BTreeSet::from_iter(files.iter().map(Entry::name).chain(results.iter().copied()));
         ensure_no_clash_in(self.folder()?, names)?;
-        // A team that publishes twice gives its parts the same names, and installs them before the swap.
+        // A team that publishes again replaces its slips before the swap, and deletes its earlier parts after it.
         let out = self.folder()?;
         for name in out.list()?.iter().filter(|it| self.has_named(PART_PREFIX, it) || self.has_named(SLIP_PREFIX, it)) {
             out.ensure_free_or_own(name, REMEDY)?;
@@ -195,9 +197,9 @@ impl Drafts {
         self.folder()?.touch(&serving_mark(self.id), REMEDY)?.sync_all()
     }
 
-    /// The name of a part of the file `whole`. It differs from the name of every other attempt's parts.
+    /// The name of a part of the file `whole`. It differs from the name of every other publication's parts.
     pub fn part_name(&self, rank: usize, whole: &str) -> String {
-        name::checked(PART_PREFIX, [self.epoch, self.id, rank as u64], whole)
+        name::checked(PART_PREFIX, [self.epoch, self.id, self.turn << RANK_BITS | rank as u64], whole)
     }
 
     /// Whether this is a name that a writer of this attempt gives to a part, or to a slip.
@@ -217,11 +219,12 @@ impl Drafts {
         out.sync()
     }
 
-    /// Deletes the parts that earlier attempts at this assembly have left, and then their slips.
+    /// Deletes the parts that earlier publications of this assembly have left, and then the slips of earlier attempts.
     pub fn remove_earlier_parts(&self) -> io::Result<()> {
-        let is_earlier = |[epoch, id, _]: [u64; 3]| id == self.id && epoch < self.epoch;
         let out = self.folder()?;
-        for prefix in [PART_PREFIX, SLIP_PREFIX] {
+        for (prefix, turn) in [(PART_PREFIX, self.turn), (SLIP_PREFIX, 0)] {
+            let is_earlier =
+                |[epoch, id, last]: [u64; 3]| id == self.id && (epoch, last >> RANK_BITS) < (self.epoch, turn);
             let names = out.own_names(|it| name::parse(prefix, it).is_some_and(is_earlier))?;
             // No later attempt needs them either, so this is harmless even if the writer has been fenced off.
             if !names.is_empty() {

@@ -137,6 +137,6 @@ impl EpochContext {
             has_stand_ins: false,
         };
         let recorder = Recorder { member, config, updates, phases, store, pool, leader_messages };
-        Publisher { out, phases, recorder, scheduler, store, publication }
+        Publisher { out, phases, recorder, scheduler, store, publication, turns: 0.into() }
     }
 }

@@ -1,4 +1,4 @@
-//! A team that publishes twice gives its parts the same names, but may divide the results between them in another way.
+//! A team that publishes twice may divide the results between its parts in another way.
 
 use std::fs;
 use std::io;
@@ -16,7 +16,7 @@ const SECOND: [&str; 2] = ["AC", "GT"];
 
 /// Takes the steps of a team, and gives the names of the parts.
 fn publish(out: &Path, epoch: u64, texts: [&str; 2]) -> io::Result<[String; 2]> {
-    let drafts = Drafts::new(out, 1, epoch, 0);
+    let drafts = Drafts::new(out, 1, epoch, 0).in_turn(u64::from(texts == SECOND));
     drafts.make_private_folder()?;
     let names = [0, 1].map(|rank| drafts.part_name(rank, CONTIGS));
     let (mut parts, mut listed) = (Vec::new(), Vec::new());
@@ -46,6 +46,24 @@ fn no_kill_or_power_cut_leaves_a_part_that_the_next_command_takes_for_the_users(
             let resumed = resumed.and_then(|()| publish(out, 2, FIRST)).and_then(|_| out::verify(out));
             resumed.unwrap_or_else(|error| panic!("{error}, among {:?}", image.names()));
         }
+    }
+}
+
+#[test]
+fn the_parts_that_the_manifest_lists_fit_together_after_any_kill() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = publish(folder.path(), 1, FIRST).unwrap();
+    let (history, published) = History::of(folder.path(), || publish(folder.path(), 1, SECOND));
+    assert!(published.is_ok() && first.iter().all(|it| !folder.path().join(it).exists()));
+    for image in history.after_kills.union(&history.after_power_cuts) {
+        let folder = image.build();
+        let manifest: serde_json::Value =
+            serde_json::from_slice(&fs::read(folder.path().join(MANIFEST)).unwrap()).unwrap();
+        let text = |part: &serde_json::Value| {
+            fs::read_to_string(folder.path().join(part["copies"][0]["file"].as_str().unwrap())).unwrap()
+        };
+        let joined = String::from_iter(manifest[CONTIGS]["parts"].as_array().unwrap().iter().map(text));
+        assert_eq!(joined, "ACGT", "among {:?}", image.names());
     }
 }
 

@@ -22,6 +22,7 @@ mod tables;
 mod writing;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use thresh_assembly::{Finished, Progress};
@@ -62,6 +63,8 @@ pub(super) struct Publisher<'a> {
     pub store: &'a Arc<Store>,
     /// What this node knows of the last publication, in this epoch or an earlier one.
     pub publication: &'a Mutex<Option<Publication>>,
+    /// How often this team has begun to publish.
+    pub turns: AtomicU64,
 }
 
 impl Publisher<'_> {
@@ -132,7 +135,7 @@ impl Publisher<'_> {
     fn begin(&self, k: usize, reads: &Reads) -> Drafts {
         self.phases.begin_stage(PUBLISHING_STAGE);
         self.phases.enter(k, Phase::PUBLISH);
-        self.out.drafts().with_reads(Some(reads.origin_of_results()))
+        self.out.drafts().in_turn(self.turns.fetch_add(1, Relaxed)).with_reads(Some(reads.origin_of_results()))
     }
 
     /// Writes the drafts of the large results, and waits until they and the saved reads are synced.
