@@ -44,3 +44,31 @@ It exits with 75 only if it has finished a stage, and has saved that. If it cann
 A state folder that is not known to be on its host gets 75 all the same, since a large file server beside a small OUT is ordinary. That ends once a requeued job has found nothing to resume.
 
 A local job stops in the same way. Its copies do not know of later teams, so an open stream that crashes after a stop resumes elsewhere from the stop. Without copies it began afresh there.
+
+## What it costs
+
+Three tasks of one thread, with 16 Mb at 30x, were stopped after the graph and resumed on three other hosts. All folders were on one virtual disk, and the machine had over two runnable threads for each core. Each build ran three times, in turn.
+
+| | `714e4fe5` | Now |
+|---|---|---|
+| From the signal to the last exit | 0.33 to 0.65 s | 0.30 to 0.34 s |
+| State in OUT | 275 to 299 MB | 277 to 288 MB |
+| Left on the first hosts | None | 277 to 288 MB |
+| From the next start to its first team | 0.23 to 0.26 s | 0.46 to 0.57 s |
+| The whole next allocation | 2.7 to 4.2 s | 3.8 to 4.8 s |
+
+So each later allocation reads the state once from OUT and writes it once to its hosts. Its passes over the reads and its checkpoints then no longer go to the file server, which one disk cannot show. No real file server was at hand.
+A later stop now has new checkpoints to copy. Hosts that the job does not get again keep their folders until the site cleans up, and its last log names them. A job that is never stopped lists `OUT/state` a few more times.
+
+## A stage that is longer than an allocation (open)
+
+A team [under churn](steady-churn.md) saves the results of tasks within its stages. So I let a job behave that way from its start, to see whether a stopped one should. The sample was the one above, run twice each way.
+
+| | Usual | As under churn |
+|---|---|---|
+| Checkpoints | 8 | 17 |
+| The longest stretch without one, as a share of the CPU time | 43%, 43% | 38%, 39% |
+| CPU time | 22.9, 27.6 s | 27.8, 29.7 s |
+| Most state | 330 MB | 464 MB |
+
+That was dropped. The longest stretch is the scatter with the counting, and no shard is whole before every batch has been cut. To divide it takes a pass over all reads for each group of shards.

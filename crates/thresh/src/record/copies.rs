@@ -41,6 +41,8 @@ pub struct Copies {
     home: Option<PathBuf>,
     /// Those that it had when the command began.
     found: Vec<NodeDir>,
+    /// Whether it saves them at every end.
+    are_kept_up: bool,
     /// Those of the copies in `home` that the command has fetched or saved. Other tasks leave those to it.
     locks: Arc<Mutex<BTreeMap<usize, [Lock; 2]>>>,
     placement: Placement,
@@ -58,7 +60,9 @@ impl Copies {
         found.retain(|it| !*homes.entry(it.state_path()).or_insert_with_key(|path| state.is_within(path)));
         let home = Some(home).filter(|it| !state.is_within(it));
         let (placement, pause_limit) = (attempt.placement.clone(), job.cluster.pause_limit);
-        Self { state: state.clone(), home, found, locks: Arc::default(), placement, nodes, pause_limit }
+        // Reads that are to be kept belong in OUT, even if the copies that have sent the job to the scratch space were another's.
+        let are_kept_up = !found.is_empty() || job.cluster.keep_state && job.cluster.state_dir.is_none();
+        Self { state: state.clone(), home, found, are_kept_up, locks: Arc::default(), placement, nodes, pause_limit }
     }
 
     pub fn are_any(&self) -> bool {
@@ -191,7 +195,7 @@ impl Copies {
     /// Does to the copies what `cleanup` has done to the folders of these nodes: those that stay are saved, and the others go.
     pub fn finish(self, nodes: &[usize], cleanup: &Cleanup, outcome: &Outcome, end: Option<&End>) {
         let Some(home) = self.home.as_deref().and_then(StateDir::existing) else { return };
-        if self.are_any() {
+        if self.are_kept_up {
             let mut staying = nodes.to_vec();
             staying.retain(|&node| self.original(node).saved_job().is_ok_and(|it| it.is_some()));
             if let Err(error) = self.save(&staying) {

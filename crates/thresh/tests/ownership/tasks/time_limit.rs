@@ -180,6 +180,40 @@ fn reads_that_are_kept_after_a_cut_serve_on_any_hosts_and_for_any_command() {
 }
 
 #[test]
+fn the_next_sample_in_that_out_keeps_its_reads_there() {
+    let sandbox = sandbox();
+    let run = |step, hosts: &[usize], args: &str| {
+        let mut tasks = sandbox.tasks(step, hosts, &format!("assemble {OPTIONS} {args}"));
+        Vec::from_iter(tasks.iter_mut().map(|it| sandbox.spawn(it)))
+    };
+    let first = run(0, &[1, 2], "--serve -o out 2.fq");
+    await_serving(&sandbox);
+    stop(&sandbox, first);
+    assert_eq!(codes(run(1, &[1, 2], &format!("--force --keep-state {FILES}"))), [0; 2]);
+    wipe(&sandbox, &[1, 2]);
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
+    assert_eq!(codes(run(2, &[3, 4], &format!("--force {FILES}"))), [0; 2], "{}", sandbox.logs());
+    sandbox.assert_same("out", "expected", "from the kept reads");
+}
+
+#[test]
+fn a_job_waits_for_nodes_that_are_fetching_for_longer_than_its_pause_limit() {
+    let sandbox = sandbox();
+    stop(&sandbox, serve(&sandbox, &[1, 2, 3], ""));
+    archive_files(&sandbox);
+    sandbox.write("slow", "");
+    let start = |(task, mut command): (usize, Command)| {
+        command.envs((task > 0).then_some(("FROZEN", "-batches-"))).env("FROZEN_WHILE", "slow");
+        sandbox.spawn(sandbox.watch_syncs(&mut command))
+    };
+    let commands = sandbox.tasks(1, &[4, 5, 6], &format!("assemble {OPTIONS} {}", FILES.replace("20", "8")));
+    let tasks = Vec::from_iter(commands.into_iter().enumerate().map(start));
+    std::thread::sleep(std::time::Duration::from_secs(18));
+    fs::remove_file(sandbox.path("slow")).unwrap();
+    assert_eq!(codes(tasks), [0; 3], "{}", sandbox.logs());
+}
+
+#[test]
 fn an_evaluation_that_stops_leaves_the_kept_reads_with_their_assembly() {
     let sandbox = sandbox();
     assert_finishes(&sandbox, 0, &[1, 2, 3], "--keep-state");
