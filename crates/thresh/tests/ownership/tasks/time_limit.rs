@@ -221,10 +221,10 @@ fn an_evaluation_that_stops_leaves_the_kept_reads_with_their_assembly() {
     let mut commands = sandbox.tasks(1, &[1, 2, 3], "evaluate -t 1 --assembly out/contigs.fa -o judged 0.fq 1.fq");
     let start = |(task, command): (usize, &mut Command)| {
         command.args(["--state-dir", &format!("host-{}/state", task + 1)]);
-        sandbox.spawn(sandbox.watch_syncs(command).env("FROZEN", "judged/.draft").env("FROZEN_WHILE", "expected"))
+        sandbox.spawn(sandbox.watch_syncs(command).env("LAST_RENAME", "/spectrum.tsv"))
     };
-    let tasks = Vec::from_iter(commands.iter_mut().enumerate().map(start));
-    sandbox.wait_for_members("-o judged", 3);
+    let mut tasks = Vec::from_iter(commands.iter_mut().enumerate().map(start));
+    sandbox.wait_for("judged/spectrum.tsv", &mut tasks[0]);
     signal(&tasks);
     assert!(!codes(tasks).contains(&0), "{}", sandbox.logs());
     fs::remove_dir_all(sandbox.path("judged")).unwrap();
