@@ -46,6 +46,7 @@ mod words;
 
 pub use command::{Args, parse_bases, run};
 pub use genome::Genome;
+pub use long_reads::{LongReads, Technology};
 pub use place::place_contigs;
 pub use plant::variants::Alleles;
 pub use probes::{Probe, ProbeKind};

@@ -27,8 +27,10 @@ pub enum Technology {
 
 /// The long reads of a simulation.
 #[derive(Clone, Copy)]
-pub(crate) struct LongReads<'a> {
+pub struct LongReads<'a> {
+    /// Its genome and its seed.
     pub simulation: &'a Simulation,
+    /// The kind of reads.
     pub technology: Technology,
     /// The bases that are read for each base of the genome.
     pub coverage: f64,
