@@ -4,10 +4,12 @@ use foldhash::HashMap;
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_rules::Options;
+use thresh_rules::hifi::ReadId;
 use thresh_rules::hifi::alleles::{Allele, MOST_COPIES, Marker, Share, Sighting, Site, sightings};
 use thresh_rules::hifi::purge::{Stated, purged};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all, together};
 
+use crate::Watcher;
 use crate::graph::{Layout, gathered};
 use crate::read_set::ReadSet;
 use crate::reads::by_id;
@@ -34,7 +36,8 @@ impl Record<'_> for Seen {
 
 impl Layout {
     /// Makes alternates of the other haplotype, unless the options keep it, and of the repeats that longer drafts hold.
-    pub fn purged(mut self, team: &Team, options: &Options, read_bases: u64) -> Result<Self> {
+    pub fn purged(mut self, team: &Team, options: &Options, read_bases: u64, watcher: &dyn Watcher) -> Result<Self> {
+        let laid_out = self.distinct_members();
         let (homes, reads) = (&self.reads.homes, &self.reads.reads);
         let ([shares], [span, drafts]) =
             together(team, [homes.layout(team, self.reads.summary.reads)], |[channel]| {
@@ -68,9 +71,17 @@ impl Layout {
             let mut alleles = all.chunk_by(|a, b| a.0.section() == b.0.section()).filter_map(Allele::of_section);
             alleles.try_for_each(|allele| outbox.send(roomiest, &Of(allele)))
         })?;
-        (self.drafts, self.is_ploidy_doubtful) =
+        (self.drafts, self.ploidy) =
             purged(self.drafts, gathered(&alleles, 0)?, |it| novel.contains(it), Stated::new(options, read_bases));
+        watcher.verify("the reads in the contigs and the alternates", self.distinct_members(), laid_out)?;
         Ok(self)
+    }
+
+    fn distinct_members(&self) -> u64 {
+        let members = ReadSet::new(if self.drafts.is_empty() { 0 } else { self.reads.summary.ids });
+        let is_new = |&id: &ReadId| !members.contains(id);
+        let all = self.drafts.iter().flat_map(|it| &it.members).map(|it| it.entry.to.read());
+        all.filter(is_new).inspect(|&id| members.insert(id)).count() as u64
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::num::Wrapping;
+use std::ops::Range;
 
 use foldhash::HashMap;
 use thresh_dna::mix;
@@ -13,6 +14,9 @@ use thresh_graph::{BasesBuf, ContigList, Sequence, SequenceBuf, Sequences, Store
 use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::alternates::Origin;
+use thresh_rules::format::Visit;
+use thresh_rules::hifi::differences::Alternate;
+use thresh_rules::hifi::purge::Ploidy;
 use thresh_rules::hifi::spell::Vote;
 use thresh_rules::hifi::{self, Bases, Cutter, Figures, HEADER_K, places};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, together};
@@ -27,8 +31,8 @@ pub struct Spelt {
     pub sequences: Sequences,
     /// The totals of the contigs of all nodes.
     pub figures: Figures,
-    /// Whether the other haplotype in the alternates could be a subgenome.
-    pub is_ploidy_doubtful: bool,
+    /// What purging has found out.
+    pub ploidy: Ploidy,
 }
 
 /// A piece's draft and tile, its position among that tile's pieces with the draft's flags, the reads' bases in it with its
@@ -40,6 +44,8 @@ type SentOrigin = (Of<(u32, u32)>, Origin);
 
 const CIRCULAR: u32 = 1;
 const ALTERNATE: u32 = 2;
+/// It is a short alternate, and has been sent to the owner of its host.
+const HOSTED: u32 = 4;
 
 type Checksum = Wrapping<u64>;
 
@@ -61,11 +67,10 @@ pub fn spell(
     let mut variants = Vec::new();
     let ([pieces, origins], [spelt_tiles, spelt]) = together(team, [layout; 2], |[channel, origins]| {
         origins.with_outbox(|outbox| {
-            let ends = (0..)
-                .zip(&tiles.origins)
-                .flat_map(|(draft, two)| (0..2).map(move |side| (draft, side, two[side as usize])));
-            ends.filter_map(|(draft, side, origin)| Some((Of((draft, side)), origin?)))
-                .try_for_each(|it: SentOrigin| outbox.send_by_hash(owner_of(it.0.0.0), &it))
+            (0..).zip(&tiles.origins).try_for_each(|(draft, &(host, two))| {
+                let mut ends = (0..).zip(two).filter_map(|(side, origin)| Some((Of((draft, side)), origin?)));
+                ends.try_for_each(|it: SentOrigin| outbox.send_by_hash(owner_of(host), &it))
+            })
         })?;
         let sent = channel.map(bases.indices(), |bucket, outbox| {
             spell_bucket(team, &tiles, &bases, bucket, outbox).inspect(|_| watcher.advance())
@@ -92,7 +97,7 @@ pub fn spell(
     let own = (figures.into_iter().fold(Figures::default(), Figures::merge), read_back.into_iter().sum::<Checksum>());
     let (figures, read_back) = team.all_reduce(own, |all, more| (all.0.merge(more.0), all.1 + more.1))?;
     watcher.verify("the pieces in the contigs", read_back.0, spelt)?;
-    Ok(Spelt { sequences, figures, is_ploidy_doubtful: tiles.is_ploidy_doubtful })
+    Ok(Spelt { sequences, figures, ploidy: tiles.ploidy })
 }
 
 /// Spells the tiles of one bucket, and sends their pieces to the owners of their drafts. Gives their number, the pieces' checksum, and their variants.
@@ -113,8 +118,10 @@ fn spell_bucket(
     }
     let (mut cutter, mut count, mut checksum) = (Cutter::default(), 0, Wrapping(0));
     let mut variants = ContigList::new(HEADER_K);
-    for Numbered { number, draft, index, is_circular, is_alternate, tile } in tiles.tiles.take(bucket)?.records() {
-        let flags = CIRCULAR * u32::from(is_circular) + ALTERNATE * u32::from(is_alternate);
+    for Numbered { number, draft, host, index, is_circular, is_alternate, tile } in tiles.tiles.take(bucket)?.records()
+    {
+        let flags =
+            CIRCULAR * u32::from(is_circular) + ALTERNATE * u32::from(is_alternate) + HOSTED * u32::from(host != draft);
         let votes = votes.remove(&number.into()).unwrap_or_default();
         for (position, piece) in (0..).zip(tile.spell(|id| &members[&id], &votes, &mut cutter)) {
             for (bases, total_count, range) in piece.alternates() {
@@ -127,7 +134,7 @@ fn spell_bucket(
                 Keyed(piece.read_bases, piece.doubtful.iter().map(|it| (it.start as u32, it.end as u32)).collect());
             let record: SentPiece = (Of((draft, number)), Of((position, flags)), votes, bases.sequence());
             checksum += bases.sequence().checksum();
-            outbox.send_by_hash(owner_of(draft), &record)?;
+            outbox.send_by_hash(owner_of(host), &record)?;
         }
         count += 1;
     }
@@ -140,6 +147,17 @@ struct Writer<'a> {
     options: &'a Options,
     lists: [ContigList; 2],
     read_back: Checksum,
+    /// The short alternates that wait for their hosts, by the tiles of those.
+    hosted: BTreeMap<u64, Vec<Part>>,
+}
+
+/// A part of a draft without a break.
+struct Part {
+    draft: u32,
+    /// Each comes after the position of its tile, if it is the first of that.
+    pieces: Vec<(Option<usize>, RecordList)>,
+    flags: u32,
+    origins: [Option<Origin>; 2],
 }
 
 impl Writer<'_> {
@@ -163,7 +181,14 @@ impl Writer<'_> {
             }
             Ok(())
         })?;
-        let mut writer = Writer { team, options, lists: [HEADER_K; 2].map(ContigList::new), read_back: Wrapping(0) };
+        let mut writer = Writer {
+            team,
+            options,
+            lists: [HEADER_K; 2].map(ContigList::new),
+            read_back: Wrapping(0),
+            hosted: BTreeMap::new(),
+        };
+        let mut others = Vec::new();
         for ((draft, flags), pieces) in drafts {
             // Each tile has a first piece, which goes on from the tile before. Any other begins a new part.
             let (mut parts, mut tiles) = (vec![Vec::new()], 0..);
@@ -175,19 +200,25 @@ impl Writer<'_> {
             let is_whole = parts.len() == 1;
             let origins = [0, 1].map(|side| origins.get(&(draft, side)).copied().filter(|_| is_whole));
             let flags = if is_whole { flags } else { flags & !CIRCULAR };
-            parts.into_iter().try_for_each(|part| writer.add(draft, part, flags, origins))?;
+            for part in parts.into_iter().map(|pieces| Part { draft, pieces, flags, origins }) {
+                match places::host_tile(origins).filter(|_| flags & HOSTED != 0) {
+                    Some(tile) => writer.hosted.entry(tile).or_default().push(part),
+                    None => others.push(part),
+                }
+            }
         }
+        others.into_iter().try_for_each(|part| writer.add(part, None))?;
+        // No read has spelt the tiles of these.
+        std::mem::take(&mut writer.hosted).into_values().flatten().try_for_each(|part| writer.add(part, None))?;
         let [contigs, alternates] = writer.lists;
         Ok(([contigs.store(team)?, alternates.store(team)?], writer.read_back))
     }
 
-    /// Adds the sequence of some pieces of a draft. Each comes after the position of its tile, if it is the first of that.
+    /// Adds a part, and then those that it is the host of. Of one that has a `host`, it adds only what differs.
     fn add(
         &mut self,
-        draft: u32,
-        pieces: Vec<(Option<usize>, RecordList)>,
-        flags: u32,
-        origins: [Option<Origin>; 2],
+        Part { draft, pieces, flags, origins }: Part,
+        host: Option<(Visit, thresh_graph::Bases)>,
     ) -> Result<()> {
         let (mut bases, mut ranges, mut read_bases) = (BasesBuf::new(self.team.pool()), Vec::new(), 0);
         let (mut doubtful, mut visits) = (Vec::new(), Vec::new());
@@ -205,13 +236,41 @@ impl Writer<'_> {
                 self.read_back += bases.checksum_of(range)?;
             }
             let total_count = || hifi::total_count(bases.len(), read_bases);
-            match hifi::is_alternate(bases.len(), flags & ALTERNATE != 0, self.options) {
-                None => Ok(()),
-                Some(false) => {
-                    self.lists[0].push_facing(bases, total_count(), &visits, flags & CIRCULAR != 0, &doubtful, origins)
+            match (hifi::is_alternate(bases.len(), flags & ALTERNATE != 0, self.options), host) {
+                (None, _) => {}
+                (Some(false), _) => {
+                    self.lists[0].push_facing(
+                        bases,
+                        total_count(),
+                        &visits,
+                        flags & CIRCULAR != 0,
+                        &doubtful,
+                        origins,
+                    )?;
                 }
-                Some(true) => self.lists[1].push_long_alternate(bases, total_count(), origins),
+                (Some(true), None) => self.lists[1].push_long_alternate(bases, total_count(), origins)?,
+                (Some(true), Some((visit, host))) => {
+                    let whole =
+                        Alternate { bases: unpacked(bases, 0..bases.len())?, total_count: total_count(), origins };
+                    for it in whole.differences((visit, host.len()), |range| unpacked(host, range))? {
+                        self.lists[1].push_alternate(
+                            SequenceBuf::from_bases(&it.bases).sequence(),
+                            it.total_count,
+                            it.origins,
+                        );
+                    }
+                }
             }
+            for visit in visits {
+                let mut hosted = self.hosted.remove(&visit.unitig).into_iter().flatten();
+                hosted.try_for_each(|part| self.add(part, Some((visit, bases))))?;
+            }
+            Ok(())
         })
     }
+}
+
+/// Some bases, one to a byte.
+fn unpacked(bases: thresh_graph::Bases, range: Range<usize>) -> Result<Vec<u8>> {
+    Ok(bases.part(range)?.sequence().bases().collect())
 }

@@ -6,6 +6,7 @@ use thresh_rules::Options;
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
+use thresh_rules::hifi::purge::Ploidy;
 use thresh_rules::hifi::{Depth, Read, ReadId, Vertex, span};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, all_to_all, together};
 
@@ -80,8 +81,7 @@ pub struct Reduced {
 pub struct Layout {
     pub(crate) drafts: Vec<Draft>,
     pub(crate) reads: Overlapped,
-    /// Whether what has been purged could be a subgenome.
-    pub(crate) is_ploidy_doubtful: bool,
+    pub(crate) ploidy: Ploidy,
     /// What the drafts take.
     pub(crate) memory: thresh_pool::Reservation,
 }
@@ -236,7 +236,7 @@ impl Reduced {
         Ok(Layout {
             drafts: Graph::new(nodes, arcs).lay_out(options),
             reads: self.reads,
-            is_ploidy_doubtful: false,
+            ploidy: Ploidy::default(),
             memory,
         })
     }

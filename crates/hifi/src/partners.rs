@@ -202,7 +202,7 @@ impl Index {
         let done = team.all_reduce(done, |a, b| a + b)?;
         watcher.verify("the reads that met their partners, with the thinned ones,", done + thinned, summary.reads)?;
         drop(reads);
-        Reads::new(team, lists, summary.ids)
+        Reads::new(team, lists, summary)
     }
 }
 

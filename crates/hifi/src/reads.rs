@@ -22,6 +22,8 @@ const LISTS_IN_PORTION: usize = 8;
 const HOME_WORDS: u64 = 64 << 10;
 /// A node has at least so many homes, so that its threads can share a small job.
 const FEWEST_HOMES: usize = 8;
+/// A read that came more often is of an amplicon, and not of a file that was given again.
+const FEW_COPIES: u32 = 3;
 
 /// Packs a read as the rules want it. An unknown letter becomes A, and so is an error like any other.
 pub fn bases_of<'a>(read: PackedRead, words: &'a mut Vec<Word>) -> Bases<'a> {
@@ -59,6 +61,8 @@ impl Collector {
 pub struct ReadsSummary {
     /// The ids that were given out.
     pub ids: u64,
+    /// The reads that got them, with up to three equal ones for each.
+    pub given: u64,
     /// The reads that are still in use.
     pub reads: u64,
     /// The words in their records.
@@ -91,19 +95,19 @@ impl Reads {
                 }
                 Ok(())
             })?;
-            let (mut words, totals) =
-                (Vec::new(), [reads.len() as u64, reads.values().map(|it| u64::from(it.0)).sum()]);
+            let copies = |most: u32| reads.values().map(|it| u64::from(it.0.min(most))).sum::<u64>();
+            let (mut words, totals) = (Vec::new(), [1, u32::MAX, FEW_COPIES].map(copies));
             for ((_, tokens), (weight, tag)) in reads {
                 Stored::write_new(&Read { id: 0, weight, skipped: 0, tokens }, tag, &[], &mut words);
             }
             Ok((RecordList::new(words, team.pool())?, totals))
         })?;
         let own = |at: usize| distinct.iter().map(|it| it.1[at]).sum::<u64>();
-        let all = team.all_gather([own(0), own(1), sent.iter().sum()])?;
+        let all = team.all_gather([own(0), own(1), sent.iter().sum(), own(2)])?;
         let sum = |at: usize, nodes: usize| all[..nodes].iter().map(|it| it[at]).sum::<u64>();
         watcher.verify("the copies of the distinct reads", sum(1, team.size()), sum(2, team.size()))?;
         let numbered =
-            |next: &mut u64, (list, [reads, _]): (_, [u64; 2])| Some((list, std::mem::replace(next, *next + reads)));
+            |next: &mut u64, (list, [reads, ..]): (_, [u64; 3])| Some((list, std::mem::replace(next, *next + reads)));
         let tasks = distinct.into_iter().scan(sum(0, team.rank()), numbered);
         let lists = team.map(tasks.collect(), |(list, first): (RecordList, u64)| {
             let mut words = Vec::with_capacity(list.words());
@@ -112,10 +116,12 @@ impl Reads {
             }
             Ok(RecordList::new(words, team.pool())?)
         })?;
-        Self::new(team, lists, sum(0, team.size()))
+        let (ids, given) = (sum(0, team.size()), sum(3, team.size()));
+        Self::new(team, lists, ReadsSummary { ids, given, ..ReadsSummary::default() })
     }
 
-    pub(crate) fn new(team: &Team, lists: Vec<RecordList>, ids: u64) -> Result<Self> {
+    /// Takes what a round has made of the reads with an `earlier` summary.
+    pub(crate) fn new(team: &Team, lists: Vec<RecordList>, earlier: ReadsSummary) -> Result<Self> {
         let add = |one: [u64; 3], other: [u64; 3]| [0, 1, 2].map(|at| one[at].wrapping_add(other[at]));
         let own = team.map(lists.iter().collect(), |list| {
             let words = list.read()?;
@@ -123,7 +129,7 @@ impl Reads {
             Ok([Stored::read_all(&words).count() as u64, words.len() as u64, checksum])
         })?;
         let [reads, words, checksum] = team.all_reduce(own.into_iter().fold([0; 3], add), add)?;
-        Ok(Self { lists, summary: ReadsSummary { ids, reads, words, checksum } })
+        Ok(Self { lists, summary: ReadsSummary { reads, words, checksum, ..earlier } })
     }
 
     /// The number of the portions in which this node saves them.
@@ -151,7 +157,7 @@ impl Reads {
             let list = |words: &[Word]| RecordList::new(words.to_vec(), team.pool());
             Ok(<&[Word]>::read_all(read(portion)?.as_chunks().0).map(list).collect::<io::Result<Vec<_>>>()?)
         })?;
-        let reads = Self::new(team, lists.into_iter().flatten().collect(), summary.ids)?;
+        let reads = Self::new(team, lists.into_iter().flatten().collect(), summary)?;
         Ok((reads.summary == summary).then_some(reads))
     }
 }

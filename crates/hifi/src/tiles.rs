@@ -9,6 +9,7 @@ use thresh_reads::Batch;
 use thresh_rules::alternates::Origin;
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::Arc;
+use thresh_rules::hifi::purge::Ploidy;
 use thresh_rules::hifi::tiles::{Ballot, Seat, Tile, Voter};
 use thresh_rules::hifi::{ReadId, Vertex, places};
 use thresh_shuffle::{BucketLayout, Channel, Inbox, Outbox, Record, RecordList, Word, together};
@@ -30,7 +31,9 @@ pub(crate) struct Numbered {
     /// The tiles of a draft have consecutive numbers.
     pub number: u32,
     pub draft: u32,
-    /// Its position in that.
+    /// The draft that this one is put together with: itself, or the one that it is [compared with](thresh_rules::hifi::differences).
+    pub host: u32,
+    /// Its position in its own.
     pub index: u32,
     pub is_circular: bool,
     pub is_alternate: bool,
@@ -42,6 +45,7 @@ impl Record<'_> for Numbered {
         let flags = [self.is_circular, self.is_alternate, self.tile.is_terminal[0], self.tile.is_terminal[1]];
         [
             join(self.number, self.draft),
+            self.host.into(),
             flags.iter().rfold(u64::from(self.index), |word, &flag| word << 1 | u64::from(flag)),
         ]
         .write(out);
@@ -49,13 +53,14 @@ impl Record<'_> for Numbered {
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let [numbers, flags] = Record::take(words);
+        let [numbers, host, flags] = Record::take(words);
         let ((number, draft), [is_circular, is_alternate, begins, ends]) =
             (halves(numbers), [1, 2, 4, 8].map(|bit| flags & bit != 0));
         let entries = take_all::<(Vertex, Arc)>(words).into_iter().map(|it| it.1).collect();
         Self {
             number,
             draft,
+            host: host as u32,
             index: (flags >> 4) as u32,
             is_circular,
             is_alternate,
@@ -77,9 +82,9 @@ pub struct Tiles {
     pub(crate) count: u64,
     /// The compressed bases in all drafts.
     pub(crate) span: u64,
-    pub(crate) is_ploidy_doubtful: bool,
-    /// The origins of each draft, on the node that has laid them out.
-    pub(crate) origins: Vec<[Option<Origin>; 2]>,
+    pub(crate) ploidy: Ploidy,
+    /// The [host](Numbered::host) and the origins of each draft, on the node that has laid them out.
+    pub(crate) origins: Vec<(u32, [Option<Origin>; 2])>,
     /// Says which bucket each tile is in.
     owners: Dealer,
     /// The layout of the shuffles to those.
@@ -102,13 +107,13 @@ fn wanted_as(source: Source) -> (usize, u32) {
 
 impl Tiles {
     /// Divides the drafts. The reads are saved in so many batches.
-    pub fn new(
-        team: &Team,
-        Layout { drafts, reads, is_ploidy_doubtful, memory }: Layout,
-        batches: usize,
-    ) -> Result<Self> {
+    pub fn new(team: &Team, Layout { drafts, reads, ploidy, memory }: Layout, batches: usize) -> Result<Self> {
         let Overlapped { summary, homes, reads, found } = reads;
-        let origins = places::origins(&drafts);
+        let with_host = |((number, draft), origins): ((u32, &Draft), _)| {
+            let tile = places::host_tile(origins).filter(|_| draft.is_short_alternate());
+            (tile.map_or(number, places::draft_of), origins)
+        };
+        let origins = Vec::from_iter((0..).zip(&drafts).zip(places::origins(&drafts)).map(with_host));
         let members = [summary.ids; 2].map(ReadSet::new);
         let counts = team.map(drafts.iter().collect(), |draft| {
             draft
@@ -119,8 +124,9 @@ impl Tiles {
         })?;
         let own =
             [counts.iter().map(|&count| u64::from(count)).sum(), drafts.iter().map(|it| it.span().max(0) as u64).sum()];
-        let add = |(a, one): ([u64; 2], bool), (b, other): ([u64; 2], bool)| ([a[0] + b[0], a[1] + b[1]], one | other);
-        let ([count, span], is_ploidy_doubtful) = team.all_reduce((own, is_ploidy_doubtful), add)?;
+        let add =
+            |(a, one): ([u64; 2], Ploidy), (b, other): ([u64; 2], Ploidy)| ([a[0] + b[0], a[1] + b[1]], one.max(other));
+        let ([count, span], ploidy) = team.all_reduce((own, ploidy), add)?;
         let [of_contigs, of_alternates] = members;
         let members = [of_contigs.of_team(team)?, of_alternates.of_team(team)?];
         let buckets = count.min(summary.reads / BUCKET_READS + 1).div_ceil(team.size() as u64) as usize;
@@ -128,8 +134,10 @@ impl Tiles {
         let layout = owners.layout(team, WORDS_FOR_READ * summary.reads);
         let ([tiles, seats, voters], []) = together(team, [layout, to_homes, to_homes], |[tiles, seats, voters]| {
             let firsts = counts.iter().scan(0, |next, count| Some(std::mem::replace(next, *next + count)));
-            seats.map((0..).zip(drafts).zip(firsts).collect(), |(draft, first), seats| {
-                tiles.with_outbox(|tiles| send_tiles(draft, first, (&owners, tiles), (&homes, seats)))
+            seats.map((0..).zip(drafts).zip(firsts).collect(), |(draft, first): ((u32, Draft), _), seats| {
+                tiles.with_outbox(|tiles| {
+                    send_tiles((origins[draft.0 as usize].0, draft), first, (&owners, tiles), (&homes, seats))
+                })
             })?;
             voters.map(found, |list, outbox| send_voters(&list.read()?, &members, &homes, outbox))?;
             Ok([])
@@ -158,7 +166,7 @@ impl Tiles {
             words.dedup();
             Ok(RecordList::new(words.into_iter().map(u64::to_le_bytes).collect(), team.pool())?)
         })?;
-        Ok(Self { count, span, is_ploidy_doubtful, origins, owners, layout, tiles, members, ballots, wanted })
+        Ok(Self { count, span, ploidy, origins, owners, layout, tiles, members, ballots, wanted })
     }
 
     /// Sends the voters' bases to their tiles. `scan` must call its argument once for each batch, on some node.
@@ -191,7 +199,7 @@ impl Tiles {
 
 /// Sends the tiles of a numbered draft to their owners, and their seats to the members' homes.
 fn send_tiles(
-    (number, draft): (u32, Draft),
+    (host, (number, draft)): (u32, (u32, Draft)),
     first_tile: u32,
     (owners, to_owners): (&Dealer, &mut Outbox),
     (homes, to_homes): (&Dealer, &mut Outbox),
@@ -203,6 +211,7 @@ fn send_tiles(
             &Numbered {
                 number: tile_number,
                 draft: number,
+                host,
                 index: tile_number - first_tile,
                 is_circular,
                 is_alternate,

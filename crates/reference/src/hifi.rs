@@ -10,6 +10,7 @@ use thresh_rules::Options;
 use thresh_rules::format::{GFA_HEADER, Names};
 use thresh_rules::hifi::alleles::{Allele, sightings};
 use thresh_rules::hifi::choice::{Probes, probe, sampled_seeds, suffice};
+use thresh_rules::hifi::differences::Alternate;
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
 use thresh_rules::hifi::overlaps::{Arc, Container, Overlaps, distinct, irreducible};
@@ -74,7 +75,7 @@ pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) ->
     let overlaps = Index::new(&reads, hifi::OVERLAPPING).map(|read, matches, depth| read.overlaps(matches, depth));
     let drafts = string_graph(&reads, &overlaps).lay_out(options);
     let (alleles, novel) = alleles(&drafts, &reads);
-    let (drafts, _) = purged(drafts, alleles, |draft| novel.contains(&draft), Stated::new(options, read_bases));
+    let (drafts, ploidy) = purged(drafts, alleles, |draft| novel.contains(&draft), Stated::new(options, read_bases));
     let sequences = spell(&drafts, &reads, &overlaps, &given, options).in_order();
     let (mut figures, mut gfa, locations) = (Figures::default(), GFA_HEADER.to_vec(), locations(&sequences.contigs));
     for (name, contig) in (0..).zip(&sequences.contigs) {
@@ -91,7 +92,7 @@ pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) ->
     Ok(Assembly {
         contigs: sequences.contigs_fasta(options),
         alternates: Some(sequences.alternates_fasta(options)),
-        table: Some(sequences.table(figures.scale(), options)),
+        table: Some(sequences.table(figures.scale(ploidy), options)),
         gfa: options.gfa.then_some(gfa),
         spectrum,
         ..Assembly::default()
@@ -246,6 +247,8 @@ fn spell(
         }
     }
     let mut sequences = Sequences { k: hifi::HEADER_K, contigs: Vec::new(), alternates: Vec::new(), scaffolds: None };
+    // What has been spelt, each with whether its draft is an alternate, and a short one.
+    let mut spelt = Vec::new();
     for ((number, draft), origins) in (0..).zip(drafts).zip(places::origins(drafts)) {
         let tiles = Vec::from_iter(draft.tiles()).into_par_iter().map_init(Cutter::default, |cutter, (tile, seats)| {
             let mut votes = Vec::new();
@@ -278,14 +281,31 @@ fn spell(
         let (is_circular, origins) = if parts.len() == 1 { (draft.is_circular, origins) } else { (false, [None; 2]) };
         for (Piece { bases, read_bases, doubtful, .. }, visits) in parts {
             let Some(is_alternate) = hifi::is_alternate(bases.len(), draft.is_alternate, options) else { continue };
-            let contig = Contig { total_count: hifi::total_count(bases.len(), read_bases), bases, ..Contig::default() };
-            match is_alternate {
-                true => sequences.alternates.push(Contig { origins, ..contig }),
-                false => {
-                    sequences.contigs.push(Contig { is_circular, visits, origins, lower_case: doubtful, ..contig })
-                }
-            }
+            let total_count = hifi::total_count(bases.len(), read_bases);
+            let contig =
+                Contig { bases, total_count, is_circular, visits, origins, lower_case: doubtful, earlier_k: None };
+            spelt.push((contig, is_alternate, draft.is_short_alternate()));
         }
+    }
+    let hosts = HashMap::<_, _>::from_iter(
+        spelt.iter().flat_map(|(host, ..)| host.visits.iter().map(move |it| (it.unitig, (*it, &host.bases)))),
+    );
+    for (contig, is_alternate, is_short) in &spelt {
+        if !is_alternate {
+            sequences.contigs.push(contig.clone());
+            continue;
+        }
+        let whole = Alternate { bases: contig.bases.clone(), total_count: contig.total_count, origins: contig.origins };
+        let Ok(parts) = match places::host_tile(contig.origins).filter(|_| *is_short).and_then(|tile| hosts.get(&tile))
+        {
+            Some(&(visit, host)) => {
+                whole.differences((visit, host.len()), |range| Ok::<_, Infallible>(host[range].to_vec()))
+            }
+            None => Ok(vec![whole]),
+        };
+        let written =
+            |Alternate { bases, total_count, origins }| Contig { bases, total_count, origins, ..Contig::default() };
+        sequences.alternates.extend(parts.into_iter().map(written));
     }
     sequences
 }

@@ -25,7 +25,7 @@ pub struct HifiUse {
     pub graph_reads: u64,
     /// The share of the seeds in the reads as given that three reads or more have. Errors and thin coverage lower it.
     pub shared_seed_share: f64,
-    /// The median depth of the contigs. In a heterozygous sample it is that of one haplotype.
+    /// The median depth of the contigs, without reads that were given again. In a heterozygous sample it is that of one haplotype.
     pub coverage: f64,
     /// The contigs that are whole circles.
     pub circles: u64,
@@ -40,9 +40,9 @@ pub struct HifiUse {
 }
 
 impl HifiUse {
-    /// Takes the first three numbers, the spectrum of the first round's seeds, and the figures of the contigs.
+    /// Takes the number of the reads with their equals, the first three numbers, the spectrum of the first round's seeds, and the figures of the contigs.
     pub fn new(
-        [distinct_reads, corrected_reads, graph_reads]: [u64; 3],
+        [given_reads, distinct_reads, corrected_reads, graph_reads]: [u64; 4],
         spectrum: &Spectrum,
         figures: &Figures,
         doubtful_ploidy: bool,
@@ -52,7 +52,9 @@ impl HifiUse {
             corrected_reads,
             graph_reads,
             shared_seed_share: hifi::shared_per_mille(spectrum) as f64 / 1000.0,
-            coverage: figures.scale().copy_tenths as f64 / 10.0,
+            coverage: (figures.median_tenths() * distinct_reads + given_reads / 2).checked_div(given_reads).unwrap_or(0)
+                as f64
+                / 10.0,
             circles: figures.circles,
             contigs_with_one_telomere: figures.with_telomeres[1],
             contigs_with_two_telomeres: figures.with_telomeres[2],

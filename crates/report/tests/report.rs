@@ -129,7 +129,7 @@ fn an_empty_assembly_has_a_report() {
 
 #[test]
 fn contigs_of_hifi_reads_are_held_against_a_given_size() {
-    let plain = HifiUse::new([0; 3], &Spectrum::default(), &Default::default(), false);
+    let plain = HifiUse::new([0; 4], &Spectrum::default(), &Default::default(), false);
     let hifi = Some(HifiUse { coverage: 25.0, shared_seed_share: 0.8, ..plain });
     let codes = |genome_size, haplotypes| {
         let options = Options { genome_size, haplotypes, ..options() };

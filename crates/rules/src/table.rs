@@ -16,6 +16,8 @@ pub const TABLE_HEADER: &[u8] = b"name\tlength\tdepth\tgc_percent\tcircular\tfla
 const ORGANELLE_DEPTHS_AND_LENGTHS: [(u64, u64); 2] = [(DEEP_PERCENT, 10_000), (400, 2000)];
 /// A contig of this depth has more than one copy.
 const DEEP_PERCENT: u64 = 175;
+/// With HiFi reads, that can be a chromosome whose four haplotypes are equal. A linear contig then needs this depth to be an organelle's.
+const DEEPER_THAN_TETRAPLOID_PERCENT: u64 = 500;
 /// Nearly all organelles have less GC than this, in thousandths. Ribosomal DNA, which is as deep, often has more.
 const MOST_ORGANELLE_GC: u64 = 560;
 /// The depth of a shorter contig is too uncertain to call it a contaminant.
@@ -35,6 +37,8 @@ pub struct DepthScale {
     /// The occurrences of solid k-mers in those reads. They are fewer than the bases, because of the ends of the reads
     /// and their errors, and the depth in reads exceeds the mean count by the same factor.
     pub solid_occurrences: u64,
+    /// Whether several haplotypes, or copies of a repeat, can make one long contig, as they do with HiFi reads.
+    pub are_repeats_long: bool,
 }
 
 /// All that the table says about a contig.
@@ -97,7 +101,8 @@ impl Table {
     pub fn flag(&self, row: &Row) -> Option<&'static str> {
         let (len, depth, gc) = (row.header.len, self.scale.percent(row), row.gc_permille());
         let has_odd_gc = len >= SHORTEST_ODD_GC && self.genome_gc.is_some_and(|usual| gc.abs_diff(usual) > ODD_GC);
-        if least_organelle_depth(len, gc, row.is_circular).is_some_and(|least| depth >= least) {
+        let may_be_nuclear = self.scale.are_repeats_long && !row.is_circular && depth < DEEPER_THAN_TETRAPLOID_PERCENT;
+        if !may_be_nuclear && least_organelle_depth(len, gc, row.is_circular).is_some_and(|least| depth >= least) {
             Some("organelle")
         } else if has_odd_gc || depth < 30 && len >= SHORTEST_THIN_CONTAMINANT {
             Some("contaminant")

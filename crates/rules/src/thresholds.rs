@@ -101,7 +101,12 @@ impl Rules {
 
     /// How this round's counts convert to depths. Only that of the last round is used.
     pub fn depth_scale(&self, read_bases: u64) -> DepthScale {
-        DepthScale { copy_tenths: self.copy_tenths.unwrap_or(0), read_bases, solid_occurrences: self.solid_occurrences }
+        DepthScale {
+            copy_tenths: self.copy_tenths.unwrap_or(0),
+            read_bases,
+            solid_occurrences: self.solid_occurrences,
+            are_repeats_long: false,
+        }
     }
 }
 

@@ -124,20 +124,20 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
     ensure_room_for_graph(context, graph_reads, graph.bytes())?;
     let tiles = Tiles::new(
         team,
-        graph.lay_out(team, context.options)?.purged(team, context.options, context.reads.summary.bases)?,
+        graph.lay_out(team, context.options)?.purged(team, context.options, context.reads.summary.bases, context)?,
         context.reads.batches,
     )?;
     context.enter(0, CONSENSUS);
     let scan = |visit: &(dyn Fn(usize, &_) -> _ + Sync)| {
         context.scan_reads(|_| true, || (), |(), number, batch| visit(number, batch)).map(drop)
     };
-    let Spelt { sequences, figures, is_ploidy_doubtful } =
-        thresh_hifi::spell(team, context.options, tiles, scan, context)?;
-    let used = HifiUse::new([summary.ids, summary.reads, graph_reads], &spectrum, &figures, is_ploidy_doubtful);
+    let Spelt { sequences, figures, ploidy } = thresh_hifi::spell(team, context.options, tiles, scan, context)?;
+    let used =
+        HifiUse::new([summary.given, summary.ids, summary.reads, graph_reads], &spectrum, &figures, ploidy.is_doubtful);
     let used = HifiUse { unused_short_bases: context.withheld.map_or(0, |it| it.unused_bases()), ..used };
     let mut statistics = Statistics { hifi: Some(used), libraries: vec![library(context)], ..Statistics::default() };
     statistics.tally.spectrum = spectrum;
-    finish(team, sequences, (figures.scale(), statistics))
+    finish(team, sequences, (figures.scale(ploidy), statistics))
 }
 
 /// Refuses the job unless the roomiest node has so many bytes in its pool, for a graph of so many reads.

@@ -11,7 +11,8 @@ use thresh_rules::table::DepthScale;
 
 use crate::store::{Passes, Store};
 
-pub const SCALE: DepthScale = DepthScale { copy_tenths: 100, read_bases: 3, solid_occurrences: 2 };
+pub const SCALE: DepthScale =
+    DepthScale { copy_tenths: 100, read_bases: 3, solid_occurrences: 2, are_repeats_long: false };
 
 /// Gives the texts of `contigs.fa`, `graph.gfa`, `alternates.fa`, `contigs.tsv`, `scaffolds.fa` and `scaffolds.agp`.
 /// Each node has a pool of `pool_bytes`.

@@ -122,7 +122,7 @@ floors! {
     thin_inbred: 31.0, 1.05, 0.02, 0.01;
     uneven_inbred: 31.0, 1.05, 0.02, 0.01;
     // The scraps of its ribosomal DNA are much of so small a genome, here and beside a contaminant.
-    deep_inbred: 30.0, 1.05, 0.03, 0.01;
+    deep_inbred: 30.0, 1.05, 0.04, 0.01;
     nearly_inbred: 30.0, 1.05, 1.2, 0.01;
     uneven_nearly_inbred: 31.0, 1.05, 1.2, 0.01;
     slightly_outbred: 13.0, 1.05, 1.2, 0.05;

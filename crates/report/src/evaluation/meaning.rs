@@ -12,6 +12,8 @@ use crate::text::{bases, exact, percent, plural, rounded};
 const LEAST_GOOD_DEPTH: f64 = 10.0;
 /// One wrong base in a hundred. Even unpolished assemblies of long reads are usually better.
 const LEAST_USUAL_QV: f64 = 20.0;
+/// Reads of under that depth lack so many correct k-mers by chance that only an assembly of their own gets this QV.
+const MOST_THIN_QV: f64 = 60.0;
 /// An assembly whose usual k-mer is so many times as deep as the reads' peak is not of that peak's genome.
 const MOST_RELATIVE_DEPTH: f64 = 2.5;
 /// Alleles and thin stretches leave less of the sequence below the threshold.
@@ -35,9 +37,13 @@ impl Evaluation {
                  means little; give whole-genome reads of one individual, with a coverage of 20 or more",
             )),
             Some(depth @ ..LEAST_GOOD_DEPTH) => Some(Code::LowCoverage.saying(format!(
-                "a single-copy k-mer is in only {} reads, so some correct k-mers are in none and the QV is too low; the \
-                 estimated amounts are rough too; give reads with a coverage of 20 or more",
+                "a single-copy k-mer is in only {} reads, so {}; the estimated amounts are rough too; give reads with a \
+                 coverage of 20 or more",
                 rounded(depth),
+                match self.figures.qv {
+                    Some(MOST_THIN_QV..) => "the assembly must be of these very reads, and the QV does not see its errors",
+                    _ => "some correct k-mers are in none and the QV is too low",
+                },
             ))),
             Some(_) => None,
         };

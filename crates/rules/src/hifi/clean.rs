@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 
-use super::Vertex;
 use super::graph::Graph;
-use super::layout::quantile;
 use super::overlaps::Arc;
+use super::{Vertex, quantile};
 
 /// No step is repeated more often, though somewhere in a large graph each pass makes way for another.
 const MOST_PASSES: usize = 3;
@@ -25,9 +24,38 @@ const ALIKE_WEIGHTS: u64 = 60;
 /// A few miscorrected reads make a way no more compressed bases longer than this.
 const LONGEST_DETOUR: u64 = 15_000;
 /// A seed with up to so many tenths of the depth may be of one copy, or of its two haplotypes.
-const ANCHORED_TENTHS: i64 = 25;
+const ANCHORED_TENTHS: u128 = 25;
 /// A bridge has at most so many reads.
 const BRIDGE_READS: usize = 3;
+
+/// From so many tenths on, an overlap may lie within a repeat. So many reads before a fork are asked.
+const REPEATED_TENTHS: u16 = 13;
+const STEM_READS: usize = 3;
+/// A path of so many reads is a part of the genome, and leads somewhere.
+const ARM_READS: usize = 8;
+/// So is one of two reads whose first read has this support.
+const ARM_SUPPORT: u16 = 6;
+
+/// The depths of the median base of a graph, as weights within [`Self::SPAN`] compressed bases.
+#[derive(Clone, Copy)]
+pub(super) struct Usual {
+    depth: u128,
+    /// That of a path whose seeds count as one copy. It is less if the seeds have taken a thinner genome for the sample's.
+    of_seeds: u128,
+}
+
+impl Usual {
+    const SPAN: u128 = 1 << 24;
+
+    fn depth_of([weight, span]: [u128; 2]) -> u128 {
+        weight * Self::SPAN / span.max(1)
+    }
+
+    /// The depth of a path of this [size](Graph::size), as a percentage of the usual one.
+    pub fn percent(self, size: [u128; 2]) -> u128 {
+        100 * Self::depth_of(size) / self.depth.max(1)
+    }
+}
 
 /// The best way found so far from a bubble's source to a vertex.
 #[derive(Clone, Copy)]
@@ -85,31 +113,49 @@ impl Graph {
     }
 
     /// Then leaves one way through each loop and each long bubble.
-    pub(super) fn simplify(&mut self) {
+    pub(super) fn simplify(&mut self, usual: Usual) {
         let [_, large] = BUBBLE_READS;
-        self.open_loops();
+        self.open_loops(usual);
         self.tidy(large);
         for percent in [30, 50] {
-            self.unlink_among(self.forks(), |graph, from, arc| graph.is_beaten(from, arc.overlap, percent));
+            self.unlink_among(self.forks(), |graph, from, arc| {
+                graph.is_beaten(from, arc.overlap, percent) && !graph.leaves_repeat(from, arc.to)
+            });
             self.tidy(large);
         }
     }
 
+    /// Whether an arc is the only one into a long or well-read path, and comes from a repeat. No read then tells which way is true,
+    /// however much longer the other's overlap or path is.
+    fn leaves_repeat(&self, from: Vertex, to: Vertex) -> bool {
+        let is_well_read = self.node(to).support >= ARM_SUPPORT.max(self.node(from).support / 4);
+        self.entries(to) == 1
+            && self.walk(to).nth(if is_well_read { 1 } else { ARM_READS - 1 }).is_some()
+            && self.walk(from.flipped()).take(STEM_READS).any(|it| self.node(it).copy_tenths >= REPEATED_TENTHS)
+    }
+
+    fn median_copies(&self, path: &[Vertex]) -> u128 {
+        let mut copies = Vec::from_iter(path.iter().map(|&it| self.node(it).copy_tenths));
+        (*copies.select_nth_unstable(path.len() / 2).1).into()
+    }
+
     /// Removes the reads that a path has only by overlaps within a repeat, unless the whole path is as deep, as that of a symbiont
     /// is. Cleaning has left one way there, which may skip units of an array, or lead on from another copy.
-    pub(super) fn remove_unanchored(&mut self) {
-        let unitigs = self.unitigs();
-        let genome = self.usual_depth(&unitigs);
-        for mut path in unitigs {
-            let copies = |vertex: Vertex| i64::from(self.node(vertex).copy_tenths);
+    /// That is no evidence for the other way of a fork, so a fork that is left with one loses it too.
+    pub(super) fn remove_unanchored(&mut self, usual: Usual) {
+        let mut forks = Vec::new();
+        for mut path in self.unitigs() {
+            let copies = |vertex: Vertex| u128::from(self.node(vertex).copy_tenths);
             if path.iter().any(|&it| copies(it) > ANCHORED_TENTHS) {
-                let [weight, span] = self.size(&path);
-                let by_weight = (10 * weight * genome[1] / (span * genome[0]).max(1)) as i64;
-                let usual = by_weight.min(quantile(path.iter().map(|&it| (copies(it), 1)).collect(), 50));
-                path.retain(|&it| copies(it) > ANCHORED_TENTHS.max(usual * ANCHORED_TENTHS / 10));
+                let by_weight = 10 * Usual::depth_of(self.size(&path)) / usual.of_seeds.max(1);
+                let most = ANCHORED_TENTHS * by_weight.min(self.median_copies(&path)).max(10) / 10;
+                let ends = [path[0].flipped(), path[path.len() - 1]].into_iter().filter(|&it| copies(it) > most);
+                forks.extend(ends.flat_map(|end| self.arcs(end)).map(|arc| arc.to.flipped()));
+                path.retain(|&it| copies(it) > most);
                 path.into_iter().for_each(|vertex| self.remove(vertex));
             }
         }
+        self.unlink_among(forks, |graph, from, _| graph.arcs(from).len() == 1);
     }
 
     /// Whether an overlap is below some percentage of the longest one of a vertex.
@@ -143,7 +189,8 @@ impl Graph {
             let last = path[path.len() - 1].flipped();
             let has_rival =
                 |arc: &Arc| self.arcs(arc.to.flipped()).iter().any(|it| it.to != last && 3 * it.overlap >= arc.overlap);
-            if path.len() <= TIP_READS && !onward.is_empty() && onward.iter().all(has_rival) {
+            let is_spare = |arc: &Arc| has_rival(arc) && !self.leaves_repeat(arc.to.flipped(), last);
+            if path.len() <= TIP_READS && !onward.is_empty() && onward.iter().all(is_spare) {
                 path.into_iter().for_each(|vertex| self.remove(vertex));
                 has_changed = true;
             }
@@ -193,6 +240,11 @@ impl Graph {
                 continue;
             }
             let Some((sink, mut ways)) = self.bubble(source, most_reads) else { continue };
+            // A chromosome may end, or have a gap in its reads, soon after a repeat that another has too.
+            let ends = |arc: &Arc| self.walk(arc.to).take(most_reads).last().is_some_and(|it| self.arcs(it).is_empty());
+            if self.arcs(source).iter().any(|arc| self.leaves_repeat(source, arc.to) && ends(arc)) {
+                continue;
+            }
             let mut at = sink;
             while at != source {
                 let from = ways.remove(&at).expect("the way leads back to the source").from;
@@ -261,21 +313,24 @@ impl Graph {
         })
     }
 
-    /// A weight and a span that have the median depth of all bases.
-    pub(super) fn usual_depth(&self, unitigs: &[Vec<Vertex>]) -> [u128; 2] {
-        const SPAN: u128 = 1 << 24;
-        let depth = |[weight, span]: [u128; 2]| ((weight * SPAN / span.max(1)) as i64, span as usize);
-        [quantile(unitigs.iter().map(|path| depth(self.size(path))).collect(), 50) as u128, SPAN]
+    pub(super) fn usual(&self) -> Usual {
+        let measure = |path: Vec<Vertex>| (self.size(&path), self.median_copies(&path));
+        let all = Vec::from_iter(self.unitigs().into_iter().map(measure));
+        let median = |of: fn(u128, u128) -> u128| {
+            let weighted =
+                all.iter().map(|&(size, copies)| (of(Usual::depth_of(size), copies) as i64, size[1] as usize));
+            quantile(weighted.collect(), 50) as u128
+        };
+        Usual { depth: median(|depth, _| depth), of_seeds: median(|depth, copies| 10 * depth / copies.max(10)) }
     }
 
     /// Opens each loop that is no deeper than the genome, so that it is passed once.
-    fn open_loops(&mut self) {
+    fn open_loops(&mut self, usual: Usual) {
         let unitigs = self.unitigs();
-        let genome = self.usual_depth(&unitigs);
         let is_single_loop = |path: &&Vec<Vertex>| {
-            let (first, last, [weight, len]) = (path[0], path[path.len() - 1], self.size(path));
+            let (first, last) = (path[0], path[path.len() - 1]);
             let is_loop = self.arcs(last).len() == 2 && self.entries(first) == 2 && self.arc(last, first).is_some();
-            path.len() > TIP_READS && is_loop && 10 * weight * genome[1] <= 14 * genome[0] * len
+            path.len() > TIP_READS && is_loop && usual.percent(self.size(path)) <= 140
         };
         for path in Vec::from_iter(unitigs.iter().filter(is_single_loop)) {
             self.unlink(path[path.len() - 1], path[0]);

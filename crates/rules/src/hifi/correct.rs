@@ -21,6 +21,12 @@ const LEAVING: u32 = 100;
 /// A partner that differs for fewer compressed bases before it ends may just have an error there.
 const TELLING_TAIL: u32 = 500;
 
+/// Errors may change so many of the tokens at an end of two copies of one molecule, and move that end by so many compressed bases.
+const COPY_TOKENS: usize = 10;
+const COPY_SPAN: u32 = 700;
+/// So many tokens on each side show whether a read turns round.
+const TURN_TOKENS: usize = 10;
+
 /// A read is not used unless its friends have this percentage of its tokens. That takes under 1.5% of errors.
 const LEAST_SHARED_PERCENT: u32 = 25;
 
@@ -72,24 +78,29 @@ struct Panel<'a> {
     tokens: Vec<u32>,
     /// The same for each link.
     links: Vec<u32>,
+    /// For each link, how many share tokens on both sides of it.
+    spanning: Vec<u32>,
 }
 
 impl<'a> Panel<'a> {
     fn new(len: usize, matches: &'a [Match<'a>], members: Vec<bool>, mut votes: Vec<Vote>) -> Self {
         votes.retain(|vote| members[vote.number()]);
-        let (mut tokens, mut links) = (vec![0_u32; len + 1], vec![0_u32; len + 1]);
+        let [mut tokens, mut links, mut spanning] = [(); 3].map(|()| vec![0_u32; len + 1]);
+        let add = |steps: &mut [u32], first: usize, end: usize| {
+            steps[first] = steps[first].wrapping_add(1);
+            steps[end] = steps[end].wrapping_sub(1);
+        };
         for (found, _) in matches.iter().zip(&members).filter(|it| *it.1) {
+            add(&mut spanning, found.own[0] as usize, found.own[1] as usize);
             for [first, _, len] in found.runs().map(|run| run.map(|it| it as usize)) {
-                for (steps, end) in [(&mut tokens, first + len), (&mut links, first + len - 1)] {
-                    steps[first] = steps[first].wrapping_add(1);
-                    steps[end] = steps[end].wrapping_sub(1);
-                }
+                add(&mut tokens, first, first + len);
+                add(&mut links, first, first + len - 1);
             }
         }
-        for steps in [&mut tokens, &mut links] {
+        for steps in [&mut tokens, &mut links, &mut spanning] {
             (1..=len).for_each(|at| steps[at] = steps[at].wrapping_add(steps[at - 1]));
         }
-        Self { matches, members, votes, tokens, links }
+        Self { matches, members, votes, tokens, links, spanning }
     }
 
     fn narrowed(self, members: Vec<bool>) -> Self {
@@ -108,11 +119,14 @@ impl<'a> Panel<'a> {
     /// For each match, the real differences at which it has the other allele.
     fn conflicts(&self, Depth(depth): Depth) -> Vec<u32> {
         let is_real = |count: u32, rival: u32| count >= REAL && (5 * count >= rival || 3 * count >= depth);
-        let goes_on =
-            |from: u32, to: u32| self.links[from as usize..].iter().take((to - from) as usize).any(|&n| n >= 2);
-        let leaves = |it: &Match| {
-            it.tails[0] > GIVE_UP && goes_on(it.own[0].saturating_sub(3), it.own[0])
-                || it.tails[1] > GIVE_UP && goes_on(it.own[1], it.own[1] + 3)
+        // Partners that only begin beyond a chimera's joint do not go on across it.
+        let goes_on = |link: u32, near: Range<u32>| {
+            let mut near = self.links[near.start as usize..].iter().take(near.len());
+            self.spanning[link as usize] >= 2 && near.any(|&it| it >= 2)
+        };
+        let leaves = |&Match { own: [first, last], tails, .. }: &Match| {
+            tails[0] > GIVE_UP && goes_on(first - 1, first.saturating_sub(3)..first)
+                || tails[1] > GIVE_UP && goes_on(last, last..last + 3)
         };
         let mut counts = Vec::from_iter(self.matches.iter().map(|it| LEAVING * u32::from(leaves(it))));
         for alike in self.votes.chunk_by(Vote::is_alike).filter(|alike| alike.len() >= REAL as usize) {
@@ -128,6 +142,7 @@ impl<'a> Panel<'a> {
     fn heard(self, depth: Depth) -> Self {
         let cost = |(conflicts, found): (u32, &Match)| i64::from(conflicts) * PENALTY - i64::from(found.shared);
         let mut ranked = Vec::from_iter(self.conflicts(depth).into_iter().zip(self.matches).map(cost).zip(0_usize..));
+        ranked.retain(|it| self.members[it.1]);
         ranked.sort_unstable();
         let (mut heard, mut members) = (vec![0; self.tokens.len()], vec![false; self.matches.len()]);
         for (_, number) in ranked {
@@ -168,8 +183,8 @@ impl<'a> Panel<'a> {
     }
 
     /// For each link, whether the read is broken there. That is where no friend has or spans a stretch, and two contradict it:
-    /// at a chimera's joint. One is enough at an end.
-    fn breaks(&self, edits: &[Option<Vote>]) -> Vec<bool> {
+    /// at a chimera's joint. One is enough at an end, and none is needed where the read turns round.
+    fn breaks(&self, own: &[Token], edits: &[Option<Vote>]) -> Vec<bool> {
         let (last, mut doubts) = (self.links.len() - 2, vec![[0_u32; 2]; self.links.len()]);
         for found in self.iter() {
             let links = [found.own[0].wrapping_sub(1), found.own[1]].into_iter().zip(found.tails);
@@ -183,7 +198,7 @@ impl<'a> Panel<'a> {
             let count = |kind: usize| doubts[at.saturating_sub(2)..end + 2].iter().map(|it| it[kind]).sum::<u32>();
             let is_doubted = || if at == 0 || end == last { count(0) + count(1) >= 1 } else { count(1) >= 2 };
             let is_spanned = || self.iter().any(|it| it.own[0] as usize <= at && end <= it.own[1] as usize);
-            if end > at && is_doubted() && !is_spanned() {
+            if end > at && (is_doubted() || turns_between(own, at, end)) && !is_spanned() {
                 breaks[at..end].fill(true);
             }
             at = end + 1;
@@ -192,30 +207,45 @@ impl<'a> Panel<'a> {
     }
 }
 
+/// Whether each partner is a witness of its own. One that begins and ends where the read does is a copy of its molecule, from PCR,
+/// and has its chimeric joint and its adapters. If most do, they are all that there is, as of an amplicon or a virus.
+fn witnesses(own: &[Token], matches: &[Match]) -> Vec<bool> {
+    let ends_alike = |[mine, theirs]: [&[Token]; 2]| {
+        mine.len().max(theirs.len()) <= COPY_TOKENS && span(mine).abs_diff(span(theirs)) <= COPY_SPAN
+    };
+    let are_own = Vec::from_iter(matches.iter().map(|it| !it.hangs(own).into_iter().all(ends_alike)));
+    if 2 * are_own.iter().filter(|&&it| it).count() > matches.len() { are_own } else { vec![true; matches.len()] }
+}
+
+/// Whether a read turns into its own other strand between two of its tokens, as it does where an adapter was missed.
+fn turns_between(own: &[Token], before: usize, after: usize) -> bool {
+    let arm = &own[before.saturating_sub(TURN_TOKENS)..=before];
+    let is_mirrored = |token: &&Token| arm.iter().any(|it| it.flipped().id() == token.id());
+    2 * own[after..].iter().take(TURN_TOKENS).filter(is_mirrored).count() > TURN_TOKENS.min(own.len() - after)
+}
+
 impl Read {
     /// The read with its errors replaced. Of a read that is broken, only the longest piece is left. One that thinning
     /// removes has no weight.
     pub fn corrected(&self, matches: &[Match], round: Round, depth: Depth) -> Self {
         let own = &self.tokens;
-        let everyone = Panel::new(own.len(), matches, vec![true; matches.len()], Vote::all(matches));
+        // A short read may have none of the second round's long seeds. What the first round has found then holds.
+        if matches.is_empty() && round.thinning == Thinning::ByCounts {
+            return self.clone();
+        }
         let molecule_depth = deep::molecule_depth(own.len(), matches, depth);
+        let panel = |members: Vec<bool>| Panel::new(own.len(), matches, members, Vote::all(matches));
+        let is_of_molecule = |it: &Match| depth.is_hot(it.greatest_count) && it.tails.iter().all(|&it| it <= GIVE_UP);
         let friends = match molecule_depth {
-            Some(_) => everyone.narrowed(
-                matches
-                    .iter()
-                    .map(|it| depth.is_hot(it.greatest_count) && it.tails.iter().all(|&tail| tail <= GIVE_UP))
-                    .collect(),
-            ),
-            None => everyone.heard(depth).friends(depth),
+            Some(_) => panel(matches.iter().map(is_of_molecule).collect()),
+            None => panel(witnesses(own, matches)).heard(depth).friends(depth),
         };
-        let weight = self.weight.saturating_mul(
-            molecule_depth
-                .filter(|_| round.thinning == Thinning::BySpanning && depth.0 < 2 * AMPLE_DEPTH)
-                .map_or(1, |count| deep::thinned(self.id, count, 2 * depth.0)),
-        );
+        let weight = molecule_depth
+            .filter(|_| round.thinning == Thinning::BySpanning && depth.0 < 2 * AMPLE_DEPTH)
+            .map_or(self.weight, |count| deep::thinned((self.id, self.weight), count, 2 * depth.0));
         let weight = if friends.finds_noise() { 0 } else { weight };
         let edits = friends.edits();
-        let breaks = friends.breaks(&edits);
+        let breaks = friends.breaks(own, &edits);
         let (mut best, mut piece) = ((0, Vec::new()), Vec::with_capacity(own.len() + 4));
         let (mut first, mut at) = (0, 0);
         while at < own.len() {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
 use super::HEADER_K;
+use super::purge::Ploidy;
 use crate::format::SequenceHeader;
 use crate::table::DepthScale;
 
@@ -14,10 +15,13 @@ const TELOMERE_UNITS: [&[u8]; 4] = [&[1, 1, 1, 3, 0, 0, 0], &[1, 1, 1, 3, 0, 0],
 /// A telomere has at least so many bases in units that another follows.
 const LEAST_TELOMERE_BASES: usize = 150;
 
+/// As in purging, a contig counts by its reads up to this depth, and beyond that by its length.
+const AMPLE_TENTHS: u64 = 250;
+
 /// The totals of some contigs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Figures {
-    /// Their bases by the mean count of their k-mers, in tenths.
+    /// What they count for, by the mean count of their k-mers in tenths.
     depths: Spectrum,
     /// Those that are circles.
     pub circles: u64,
@@ -25,7 +29,8 @@ pub struct Figures {
     pub with_telomeres: [u64; 3],
 }
 
-pub(super) fn begins_with_telomere(bases: &[u8]) -> bool {
+/// Whether some bases, one to a byte, begin with a telomere of a known unit.
+pub fn begins_with_telomere(bases: &[u8]) -> bool {
     let bases = &bases[..bases.len().min(END_BASES)];
     let in_array =
         |unit: &[u8]| bases.windows(2 * unit.len()).filter(|two| two.chunks(unit.len()).all(|it| it == unit)).count();
@@ -36,7 +41,8 @@ impl Figures {
     /// Adds a contig. `starts` has up to [`END_BASES`] from the start of each of its strands.
     pub fn add(&mut self, len: usize, total_count: u64, is_circular: bool, starts: [&[u8]; 2]) {
         let header = SequenceHeader { name: 0, len: len as u64, total_count, k: HEADER_K };
-        self.depths.add(header.mean_count_tenths(), header.len);
+        let tenths = header.mean_count_tenths();
+        self.depths.add(tenths, header.len * tenths.min(AMPLE_TENTHS));
         self.circles += u64::from(is_circular);
         self.with_telomeres[starts.into_iter().filter(|start| begins_with_telomere(start)).count()] += 1;
     }
@@ -48,13 +54,19 @@ impl Figures {
         Self { circles: self.circles + other.circles, with_telomeres, ..self }
     }
 
-    /// The scale of the counts, once all contigs have been added. One copy has the depth of their median base.
-    pub fn scale(&self) -> DepthScale {
+    /// Their median depth, in tenths, once all contigs have been added.
+    pub fn median_tenths(&self) -> u64 {
         let (all, mut passed) = (self.depths.at_least(0), 0);
         let median = self.depths.rows().find(|&(_, bases)| {
             passed += bases;
             2 * passed > all
         });
-        DepthScale { copy_tenths: median.map_or(0, |row| row.0), read_bases: 1, solid_occurrences: 1 }
+        median.map_or(0, |row| row.0)
+    }
+
+    /// The scale of their counts.
+    pub fn scale(&self, ploidy: Ploidy) -> DepthScale {
+        let copy_tenths = self.median_tenths() * ploidy.copy_percent / 100;
+        DepthScale { copy_tenths, read_bases: 1, solid_occurrences: 1, are_repeats_long: true }
     }
 }

@@ -9,6 +9,9 @@ use std::collections::BinaryHeap;
 use super::overlaps::Arc;
 use super::{ReadId, Vertex};
 
+/// An arc between removed reads needs this percentage of the overlap of any rival in a draft.
+const RIVAL_PERCENT: u64 = 70;
+
 /// A read of the graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Node {
@@ -32,6 +35,8 @@ enum State {
     Removed,
     /// It is in a draft.
     LaidOut,
+    /// It is in an alternate, or in a path that is too thin to be true.
+    Aside,
 }
 
 /// The graph. Each arc has its mirror image on the other strand.
@@ -143,7 +148,7 @@ impl Graph {
     }
 
     /// The arcs that a vertex had before cleaning.
-    fn all_arcs(&self, from: Vertex) -> impl Iterator<Item = Arc> {
+    pub(super) fn all_arcs(&self, from: Vertex) -> impl Iterator<Item = Arc> {
         let (start, all, _) = self.lists[from.index()];
         self.arcs[start as usize..][..all.into()].iter().copied()
     }
@@ -185,6 +190,16 @@ impl Graph {
                 *used -= 1;
                 self.ends.extend((*used == 0).then_some(from));
             }
+        }
+    }
+
+    /// Brings back an arc and its mirror image, between two reads that have no other there.
+    pub(super) fn relink(&mut self, from: Vertex, to: Vertex) {
+        for (from, to) in [(from, to), (to.flipped(), from.flipped())] {
+            let at = self.all_arcs(from).position(|arc| arc.to == to).expect("it had that arc");
+            let (start, _, used) = &mut self.lists[from.index()];
+            self.arcs[*start as usize..].swap(0, at);
+            *used = 1;
         }
     }
 
@@ -236,9 +251,19 @@ impl Graph {
         self.states[vertex.read() as usize] = State::LaidOut;
     }
 
-    /// Leaves just the reads that have been removed, with all arcs that they had among each other.
-    pub(super) fn invert(&mut self) {
-        let inverted = |state| if state == State::Removed { State::InUse } else { State::LaidOut };
+    /// Notes that a read is no part of a contig, once all paths have been taken.
+    pub(super) fn set_aside(&mut self, vertex: Vertex) {
+        self.states[vertex.read() as usize] = State::Aside;
+    }
+
+    /// Leaves just the reads that have been removed, with the arcs that they had among each other, and says whether there are any.
+    /// An arc stays out if a far longer one leads to a draft, since two removed ways would otherwise be joined through any short repeat.
+    pub(super) fn invert(&mut self) -> bool {
+        let inverted = |state| match state {
+            State::Removed => State::InUse,
+            State::InUse => State::LaidOut,
+            done => done,
+        };
         self.states.iter_mut().for_each(|state| *state = inverted(*state));
         for vertex in self.vertices() {
             if self.states[vertex.read() as usize] != State::InUse {
@@ -251,7 +276,12 @@ impl Graph {
             arcs.sort_unstable_by_key(|arc| (!is_used(arc), Reverse(arc.overlap), arc.to));
             self.lists[vertex.index()].2 = arcs.iter().filter(|arc| is_used(arc)).count() as u8;
         }
+        self.unlink_among(self.forks.clone(), |graph, from, arc| {
+            let rival = graph.arc_to_draft(from).map_or(0, |it| it.overlap);
+            100 * u64::from(arc.overlap) < RIVAL_PERCENT * u64::from(rival)
+        });
         self.find_ends();
+        self.states.contains(&State::InUse)
     }
 
     /// The path from a vertex for as long as it does not branch.
@@ -278,6 +308,11 @@ impl Graph {
             }
         }
         unitigs
+    }
+
+    /// Whether one of those is a circle that nothing else is linked to.
+    pub(super) fn is_closed(&self, path: &[Vertex]) -> bool {
+        self.entries(path[0]) == 1 && matches!(self.arcs(path[path.len() - 1]), [arc] if arc.to == path[0])
     }
 
     pub(super) fn weight(&self, path: &[Vertex]) -> u64 {

@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use super::Vertex;
+use super::clean::Usual;
 use super::graph::Graph;
 use super::overlaps::Arc;
+use super::{Vertex, quantile};
 use crate::{Haplotypes, Options};
 
 /// A path of fewer reads than this, with those that they contain, is left out.
@@ -17,6 +18,17 @@ const LONGEST_REMOVED: i64 = 40_000;
 const ALLELE_PERCENT: i64 = 25;
 /// The reads that share such an error make no longer path.
 const MOST_ERRONEOUS_READS: usize = 12;
+
+/// Under `--haplotypes keep`, it is a contig from this percentage on, and from so many reads.
+const KEPT_PERCENT: i64 = 45;
+const KEPT_SUPPORT: i64 = 7;
+/// Any path needs that percentage if it has fewer compressed bases than this, since the misreadings of a deep amplicon make hundreds.
+const LONGEST_SCRAP: i64 = 4000;
+/// What cleaning removes is cleaned and laid out in its turn so often. What it removes then is laid out as it is.
+const LATER_PASSES: usize = 3;
+
+/// A draft with this percentage of the usual depth is of a deep molecule.
+const FIRST_PERCENT: u128 = 2000;
 
 /// An end remembers so many reads that it overlaps, by at least so many compressed bases.
 const MOST_OVERLAPPED: usize = 16;
@@ -58,18 +70,19 @@ pub(super) fn positions(members: &[Member]) -> Vec<i64> {
     positions
 }
 
-/// The least of some values below which lies some percentage of their weights, or 0 if there are none.
-pub(super) fn quantile(mut weighted: Vec<(i64, usize)>, percent: usize) -> i64 {
-    weighted.sort_unstable();
-    let mut left = percent * weighted.iter().map(|it| it.1).sum::<usize>() / 100;
-    let is_reached = |&(_, weight): &(i64, usize)| left.checked_sub(weight).inspect(|&rest| left = rest).is_none();
-    weighted.into_iter().find(is_reached).map_or(0, |it| it.0)
-}
-
 impl Draft {
     /// Its compressed bases.
     pub fn span(&self) -> i64 {
         self.members.iter().map(|it| i64::from(it.span) - i64::from(it.entry.overlap)).sum()
+    }
+
+    fn weight(&self) -> u128 {
+        self.members.iter().map(|it| u128::from(it.weight)).sum()
+    }
+
+    /// Whether only its [differences](super::differences) from another draft are written.
+    pub fn is_short_alternate(&self) -> bool {
+        self.is_alternate && self.span() < LONGEST_REMOVED
     }
 
     /// The vertex by which an arc enters it on one side.
@@ -94,36 +107,75 @@ impl Draft {
 }
 
 impl Graph {
-    /// Cleans the graph and gives its paths, the longest first. After them come the alternates: the short paths of what cleaning has
+    /// Cleans the graph and gives its paths: circles and deep molecules, the heaviest first, and then the others, the longest first. After them come the alternates: the short paths of what cleaning has
     /// removed. A long one may have lain between two repeats that another chromosome has too, so purging decides about it.
+    ///
+    /// Cleaning only decides which reads are laid out together. Each ends in a draft, unless its path is too thin to be true.
     pub fn lay_out(mut self, options: &Options) -> Vec<Draft> {
-        let supports = self.vertices().step_by(2).map(|it| (self.node(it).support.into(), 1));
+        let supports = self.vertices().step_by(2).map(|it| (self.node(it).support.into(), self.node(it).span as usize));
         let usual_support = quantile(supports.collect(), 50);
-        let mut drafts = self.drafts(|_, _| true);
-        self.invert();
-        let is_well_read = |graph: &Self, path: &[Vertex]| {
-            let support = path.iter().map(|&it| graph.node(it).support.into()).fold(0, i64::max);
-            // One long read may contain all others of its allele. One with an error near its end is only a tip.
-            let is_way =
-                path.len() > 1 || [path[0], path[0].flipped()].iter().all(|&it| graph.arc_to_draft(it).is_some());
-            path.len() > MOST_ERRONEOUS_READS || is_way && 100 * support >= ALLELE_PERCENT * usual_support
+        let has_support = |graph: &Self, path: &[Vertex], hundredths: i64| {
+            path.len() > MOST_ERRONEOUS_READS
+                || path.iter().any(|&it| 100 * i64::from(graph.node(it).support) >= hundredths)
         };
-        let removed = self.drafts(is_well_read);
-        let longest = if options.haplotypes == Haplotypes::Keep { 0 } else { LONGEST_REMOVED };
-        drafts.extend(removed.into_iter().map(|it| Draft { is_alternate: it.span() < longest, ..it }));
+        self.clean();
+        let usual = self.usual();
+        let is_scrap = |graph: &Self, path: &[Vertex]| {
+            !has_support(graph, path, KEPT_PERCENT * usual_support)
+                && !graph.is_closed(path)
+                && graph.draft(path, false).span() < LONGEST_SCRAP
+        };
+        let mut drafts = self.drafts(usual, true, |graph, path| Some(is_scrap(graph, path)));
+        // Purging compares a draft with those before it. A circle or a deep molecule is to stay, however short it is.
+        let is_deep = |draft: &Draft| usual.percent([draft.weight(), draft.span().max(1) as u128]) >= FIRST_PERCENT;
+        let mut first =
+            Vec::from_iter(drafts.extract_if(.., |draft| !draft.is_alternate && (draft.is_circular || is_deep(draft))));
+        for pass in 0..=LATER_PASSES {
+            if !self.invert() {
+                break;
+            }
+            let is_cleaned = pass < LATER_PASSES;
+            if is_cleaned {
+                self.clean();
+            }
+            let is_alternate = |graph: &Self, path: &[Vertex]| {
+                let is_kept = options.haplotypes == Haplotypes::Keep
+                    && path.len() > 1
+                    && has_support(graph, path, (KEPT_PERCENT * usual_support).max(100 * KEPT_SUPPORT));
+                has_support(graph, path, ALLELE_PERCENT * usual_support)
+                    .then(|| !is_cleaned || !is_kept && graph.draft(path, false).span() < LONGEST_REMOVED)
+            };
+            drafts.extend(self.drafts(usual, is_cleaned, is_alternate));
+        }
+        first.sort_by_cached_key(|draft| Reverse(draft.weight()));
         drafts.sort_by_cached_key(|draft| (draft.is_alternate, Reverse(draft.span())));
+        drafts.splice(..0, first);
         drafts
     }
 
-    fn drafts(&mut self, is_wanted: impl Fn(&Self, &[Vertex]) -> bool) -> Vec<Draft> {
-        self.clean();
-        let mut drafts = self.take_circles(true);
-        self.simplify();
-        drafts.extend(self.take_circles(false));
-        self.remove_unanchored();
-        let is_closed = |path: &[Vertex]| self.arcs(path[path.len() - 1]).len() == 1 && self.entries(path[0]) == 1;
-        let kept = self.unitigs().into_iter().filter(|path| self.weight(path) >= LEAST_WEIGHT && is_wanted(self, path));
-        drafts.extend(kept.map(|path| self.draft(&path, is_closed(&path))));
+    /// Lays out the reads that are in use, unless it `simplifies` them away. `is_alternate` says nothing of a path that is left out.
+    fn drafts(
+        &mut self,
+        usual: Usual,
+        simplifies: bool,
+        is_alternate: impl Fn(&Self, &[Vertex]) -> Option<bool>,
+    ) -> Vec<Draft> {
+        let mut drafts = Vec::new();
+        if simplifies {
+            drafts = self.take_circles(usual, true);
+            self.simplify(usual);
+            drafts.extend(self.take_circles(usual, false));
+            self.remove_unanchored(usual);
+        }
+        let mut aside = Vec::new();
+        for path in self.unitigs() {
+            let is_alternate = is_alternate(self, &path).filter(|_| self.weight(&path) >= LEAST_WEIGHT);
+            drafts.extend(
+                is_alternate.map(|is_alternate| Draft { is_alternate, ..self.draft(&path, self.is_closed(&path)) }),
+            );
+            aside.extend(path.into_iter().filter(|_| is_alternate != Some(false)));
+        }
+        aside.into_iter().for_each(|vertex| self.set_aside(vertex));
         drafts
     }
 

@@ -10,6 +10,7 @@
 //! 5. **Lay out** ([`layout`]). The graph is cleaned, and its paths are the *drafts* of the contigs and the alternates.
 //! 6. **Purge** ([`purge`]). Where a draft has the [`alleles`] of a longer one, it becomes an alternate.
 //! 7. **Spell** ([`spell`]). A draft is divided into [`tiles`], and the uncorrected reads of each vote on its bases.
+//!    Of a short alternate, only the [`differences`] from its contig are written.
 //!
 //! Laying out and purging see the whole graph. All else is a function of one read, one seed, one read with its partners, or one tile.
 
@@ -23,6 +24,7 @@ mod compress;
 mod consensus;
 mod correct;
 mod deep;
+pub mod differences;
 mod figures;
 pub mod graph;
 pub mod layout;
@@ -39,7 +41,7 @@ pub mod tokens;
 
 pub use self::bases::Bases;
 pub use self::compare::{Match, matches};
-pub use self::figures::{END_BASES, Figures};
+pub use self::figures::{END_BASES, Figures, begins_with_telomere};
 pub use self::seeds::Depth;
 pub use self::survey::{HEADER_K, NO_CONTIGS, TooNoisy, applies, is_alternate, shared_per_mille, total_count};
 pub use self::tokens::{Cut, Cutter, Token, flipped, span};
@@ -79,8 +81,7 @@ pub enum Thinning {
 impl Round {
     /// The weight that a read with these seeds has from now on, unless thinning removes it.
     pub fn weight(self, read: &Read, counted: &[seeds::Counted], depth: Depth) -> Option<u32> {
-        let factor = deep::thinned_by_counts(read.id, counted, self, depth);
-        (factor > 0).then(|| read.weight.saturating_mul(factor))
+        Some(deep::thinned_by_counts((read.id, read.weight), counted, self, depth)).filter(|&weight| weight > 0)
     }
 }
 
@@ -141,4 +142,12 @@ impl Vertex {
     pub fn index(self) -> usize {
         self.0 as usize
     }
+}
+
+/// The least of some values below which lies some percentage of their weights, or 0 if there are none.
+fn quantile(mut weighted: Vec<(i64, usize)>, percent: usize) -> i64 {
+    weighted.sort_unstable();
+    let mut left = percent * weighted.iter().map(|it| it.1).sum::<usize>() / 100;
+    let is_reached = |&(_, weight): &(i64, usize)| left.checked_sub(weight).inspect(|&rest| left = rest).is_none();
+    weighted.into_iter().find(is_reached).map_or(0, |it| it.0)
 }

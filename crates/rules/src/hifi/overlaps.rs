@@ -66,10 +66,10 @@ pub struct Overlaps {
 }
 
 /// What the read and the partner have before their first shared token, and after their last.
-type Hangs<'a> = [[&'a [Token]; 2]; 2];
+pub(super) type Hangs<'a> = [[&'a [Token]; 2]; 2];
 
 impl<'a> Match<'a> {
-    fn hangs(&self, own: &'a [Token]) -> Hangs<'a> {
+    pub(super) fn hangs(&self, own: &'a [Token]) -> Hangs<'a> {
         let ([first, last], [other_first, other_last]) =
             (self.own.map(|it| it as usize), self.other.map(|it| it as usize));
         [[&own[..first], &self.tokens[..other_first]], [&own[last + 1..], &self.tokens[other_last + 1..]]]

@@ -28,8 +28,29 @@ pub fn visit(draft: u32, tile: usize, bases: Range<usize>) -> Option<Visit> {
 
 /// The origins of an alternate that stands for some of the `len` bases that a tile has spelt.
 pub fn within(draft: u32, tile: usize, len: usize, bases: Range<usize>) -> [Option<Origin>; 2] {
-    let [first, last] = UnitigEnd::both(tile_id(draft, tile));
-    [(last, len - bases.start), (first, bases.end)].map(|(end, overlap)| Some(Origin { end, gap: -(overlap as i32) }))
+    between(tile_id(draft, tile), len, [bases.start as i64, bases.end as i64])
+}
+
+/// The same for a tile with this id, and for two places that may lie beyond it.
+pub(super) fn between(tile: u64, len: usize, [start, end]: [i64; 2]) -> [Option<Origin>; 2] {
+    let [first, last] = UnitigEnd::both(tile);
+    [(last, start - len as i64), (first, -end)].map(|(end, gap)| Some(Origin { end, gap: gap as i32 }))
+}
+
+/// Where in a draft one side of an alternate lies, given the visit of the tile that it faces, and whether it is on the other strand.
+pub(super) fn position(Origin { end, gap }: Origin, side: usize, visit: Visit) -> (i64, bool) {
+    let (start, gap) = (visit.start as i64, i64::from(gap));
+    (if end.is_last() { start + visit.len as i64 + gap } else { start - gap }, end.is_last() == (side == 1))
+}
+
+/// The id of the tile that a [short alternate](Draft::is_short_alternate) with these origins is compared with.
+pub fn host_tile(origins: [Option<Origin>; 2]) -> Option<u64> {
+    origins[0].or(origins[1]).map(|it| it.end.unitig())
+}
+
+/// The draft that a tile with this id is of.
+pub fn draft_of(tile: u64) -> u32 {
+    (tile >> 24) as u32
 }
 
 /// Gives each end of a contig the end of another that it overlaps most. Where two choose each other, only one says so.
@@ -52,7 +73,7 @@ fn link_contigs(drafts: &[Draft], origins: &mut [[Option<Origin>; 2]]) {
     }
 }
 
-/// The origins of the first and of the last end of each draft. Only those beside a linear contig have any.
+/// The origins of the first and of the last end of each draft. Those beside a short alternate have none.
 pub fn origins(drafts: &[Draft]) -> Vec<[Option<Origin>; 2]> {
     let mut wanted = HashMap::<_, Vec<_>>::default();
     for (number, side) in (0..drafts.len()).flat_map(|number| [(number, 0), (number, 1)]) {
@@ -60,7 +81,7 @@ pub fn origins(drafts: &[Draft]) -> Vec<[Option<Origin>; 2]> {
     }
     let mut origins = vec![[None; 2]; drafts.len()];
     link_contigs(drafts, &mut origins);
-    for (contig, draft) in (0..).zip(drafts).filter(|it| !it.1.is_alternate && !it.1.is_circular) {
+    for (contig, draft) in (0..).zip(drafts).filter(|it| !it.1.is_short_alternate()) {
         let (members, positions) = (&draft.members, positions(&draft.members));
         // The compressed bases before each tile, and last those of all.
         let joint = |at: usize| positions[at] + i64::from(members[at].entry.overlap / 2);
@@ -76,7 +97,9 @@ pub fn origins(drafts: &[Draft]) -> Vec<[Option<Origin>; 2]> {
                 let faces_last = is_along == (side == 0);
                 let gap = if faces_last { place - starts[tile + 1] } else { starts[tile] - place };
                 let end = UnitigEnd::both(tile_id(contig, tile))[usize::from(faces_last)];
-                origins[number][side] = Some(Origin { end, gap: (100 * gap / COMPRESSED_PERCENT as i64) as i32 });
+                // The contigs come first, and an alternate may have some of their members.
+                origins[number][side]
+                    .get_or_insert(Origin { end, gap: (100 * gap / COMPRESSED_PERCENT as i64) as i32 });
             }
         }
     }

@@ -240,12 +240,16 @@ impl Depth {
 
 /// So many of its hot seeds are tried.
 const HOT_SEEDS: usize = 4;
+/// A read of about 3 kb has so many seeds.
+const FEW_SEEDS: usize = 12;
 
 /// The hot seeds to try, from one end of a read to the other, if it may be of a deep molecule. A read of a tandem array is not, since
 /// the differences among its units place it.
 pub(super) fn hot_seeds(counted: &[Counted], depth: Depth) -> Vec<Counted> {
     let hot = Vec::from_iter(counted.iter().copied().filter(|it| depth.is_hot(it.count)));
-    if hot.len() < HOT_SEEDS || 5 * hot.len() < 2 * counted.len() {
+    // One error changes most seeds of a short read.
+    let least = if counted.len() <= FEW_SEEDS { 1 } else { (2 * counted.len()).div_ceil(5) };
+    if hot.len() < least {
         return Vec::new();
     }
     let mut keys = Vec::from_iter(hot.iter().map(|it| (it.seed.key, it.seed.at & 1)));

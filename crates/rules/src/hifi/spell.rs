@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::compare::Match;
 use super::consensus::{consensus, of_open_ended, other_allele};
-use super::figures::begins_with_telomere;
+use super::figures::{END_BASES, begins_with_telomere};
 use super::tiles::{Ballot, Tile};
 use super::{Bases, Cut, Cutter, HEADER_K, ReadId, Token, Vertex, flipped, span};
 use crate::long_reads::{polished, reverse_complement};
@@ -25,7 +25,7 @@ const FEWEST_VOTES: u32 = 3;
 const LONG_STRETCH: usize = 500;
 const ENOUGH_VOTES: usize = 9;
 /// A variant is written with so many bases on each side of its stretch.
-const FLANK: usize = 64;
+pub(super) const FLANK: usize = 64;
 /// Stands for a cut that a read lacks.
 const UNKNOWN: u32 = u32::MAX;
 
@@ -157,11 +157,6 @@ impl<'a> Placed<'a> {
         Some(bases)
     }
 
-    /// The same, if they end in a telomere, which has no cuts of its own.
-    fn telomere(&self, cut: usize, side: usize) -> Option<Vec<u8>> {
-        self.beyond(cut, side).filter(|bases| begins_with_telomere(&reverse_complement(bases)))
-    }
-
     /// All its bases, on the strand of the tile.
     fn unpacked(&self) -> Vec<u8> {
         let mut bases = Vec::new();
@@ -210,21 +205,31 @@ impl Tile {
         if firm.first() != Some(&start) && !self.is_terminal[0] {
             pieces.push(Piece::default());
         }
-        let add_telomere = |piece: &mut Piece, side: usize, cut: Option<&usize>| {
-            let ending = reads.iter().filter(|_| self.is_terminal[side]).filter_map(|read| read.telomere(*cut?, side));
-            let ending = Vec::from_iter(ending);
+        let add_end = |piece: &mut Piece, side: usize, cut: Option<&usize>| {
+            let ending = cut.filter(|_| self.is_terminal[side]).map_or(Vec::new(), |&cut| ending(&reads, cut, side));
             piece.read_bases += ending.iter().map(|bases| bases.len() as u64).sum::<u64>();
             let outwards = of_open_ended(ending);
             piece.bases.extend(if side == 0 { reverse_complement(&outwards) } else { outwards });
         };
-        add_telomere(&mut pieces[0], 0, firm.first());
+        add_end(&mut pieces[0], 0, firm.first());
         spell_between(&firm, &reads, &mut pieces);
-        add_telomere(pieces.last_mut().expect("there is a first"), 1, firm.last());
+        add_end(pieces.last_mut().expect("there is a first"), 1, firm.last());
         if firm.last() != Some(&end) && !self.is_terminal[1] {
             pieces.push(Piece::default());
         }
         pieces
     }
+}
+
+/// The bases that some reads have beyond the outermost cut of a contig, if the molecule ends there. They then end in a telomere,
+/// which has no cuts of its own, or most of them end soon.
+fn ending(reads: &[Placed], cut: usize, side: usize) -> Vec<Vec<u8>> {
+    let all = Vec::from_iter(reads.iter().filter_map(|read| read.beyond(cut, side)));
+    let (count, (in_telomere, mut others)) =
+        (all.len(), all.into_iter().partition::<Vec<_>, _>(|bases| begins_with_telomere(&reverse_complement(bases))));
+    others.retain(|bases| bases.len() <= END_BASES);
+    let ends_soon = 2 * others.len() > count && others.len() > FEWEST_VOTES as usize;
+    if ends_soon && others.len() > in_telomere.len() { others } else { in_telomere }
 }
 
 /// The bases between two cuts, once the reads that have the first have voted on them, and then those that have the second.

@@ -98,11 +98,13 @@ fn a_deep_molecule_is_thinned_without_losing_its_weight_and_a_read_with_one_seed
     let counted =
         |counts: &[u32]| Vec::from_iter(counts.iter().map(|&count| Counted { seed: Seed { key: 0, at: 0 }, count }));
     let weights = |counts: &[u32]| {
-        Vec::from_iter((0..50_000).map(|read| thinned_by_counts(read, &counted(counts), super::ROUNDS[1], Depth(25))))
+        Vec::from_iter(
+            (0..50_000).map(|read| thinned_by_counts((read, 1), &counted(counts), super::ROUNDS[1], Depth(25))),
+        )
     };
     let deep = weights(&[5000, 2, 5100]);
     assert!((45_000..55_000).contains(&deep.iter().sum::<u32>()) && deep.iter().filter(|&&it| it > 0).count() < 600);
-    assert!((0..100).all(|read| thinned_by_counts(read, &counted(&[5000]), super::OVERLAPPING, Depth(500)) == 1));
+    assert!((0..100).all(|read| thinned_by_counts((read, 1), &counted(&[5000]), super::OVERLAPPING, Depth(500)) == 1));
     assert!(weights(&[5000, 30, 5100]).iter().all(|&it| it == 1));
 }
 
