@@ -43,7 +43,7 @@ A copy of an open stream also goes out of date: the job may resume on the same h
 It exits with 75 only if it has finished a stage, and has saved that. If it cannot save, it exits with 1 and names the folder.
 A state folder that is not known to be on its host gets 75 all the same, since a large file server beside a small OUT is ordinary. That ends once a requeued job has found nothing to resume.
 
-A local job stops in the same way. Its copies do not know of later teams, so an open stream that crashes after a stop resumes elsewhere from the stop. Without copies it began afresh there.
+A local job stops in the same way. It notes no teams, so its copies [say where it has gone on](bugs/stopped-local-job-splits.md) with an open stream.
 
 ## What it costs
 

@@ -163,9 +163,8 @@ fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<
     let client = Arc::new(Client::new(endpoint, Some(&config.spec.name()), &peers, config.pause_limit));
     memory::prepare_children(&config);
 
-    attempt.begin(state, 0)?;
     let (all_nodes, result) = (Vec::from_iter(0..nodes), OwnResult::new(job));
-    let copies = fetch_copies(job, &attempt, state, nodes)?;
+    let copies = begin(job, &attempt, state, nodes)?;
     let time_limit = TimeLimit::new(job, &attempt, &copies, &all_nodes, true);
     let strangers = Strangers::find(job, &attempt.placement.identity, attempt.placement.id);
     let (cleanup, pipes, placement) = (attempt.cleanup(), attempt.pipes, attempt.placement);
@@ -201,17 +200,24 @@ fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<
     result.map_err(|error| if panics > 1 && error.is::<Transient>() { error.context(Panicked) } else { error })
 }
 
-/// Gives the nodes what a stop for a time limit has saved in OUT.
-fn fetch_copies(job: &Job, attempt: &Attempt, state: &StateDir, nodes: usize) -> Result<Copies> {
+/// Begins the attempt, and gives its nodes what a stop for a time limit has saved in OUT.
+fn begin(job: &Job, attempt: &Attempt, state: &StateDir, nodes: usize) -> Result<Copies> {
     // The state folder of another OUT lasts as long as this one's would.
     let around = state.path().parent().filter(|_| state.path().ends_with(STATE));
     let out = around.filter(|it| thresh_files::out::held(it).is_ok_and(|it| it.is_some())).unwrap_or(&job.assembly.out);
     let copies = Copies::find(job, attempt, (state, out.join(STATE)), nodes);
+    copies.ensure_latest()?;
+    attempt.begin(state, 0)?;
     copies.replace_others(&attempt.cleanup());
     (0..nodes)
         .into_par_iter()
         .filter(|_| copies.are_any())
         .try_for_each(|node| state.lock_node(node, TIME_FOR_ORPHANS).and_then(|_lock| copies.fetch(node)))?;
+    if !job.cluster.stream.is_empty()
+        && attempt.resumed.iter().flat_map(|it| &it.manifests).any(|it| it.has_open_stream())
+    {
+        copies.note_going_on(&setup::host(job))?;
+    }
     Ok(copies)
 }
 

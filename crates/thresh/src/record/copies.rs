@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -82,8 +82,8 @@ impl Copies {
     pub fn have_all_of(&self, folder: &NodeDir) -> bool {
         let has_all = |copy: &NodeDir| {
             let epoch = |it: &NodeDir| anyhow::Ok(it.saved_job()?.map(|it| (it.id, it.epoch, !it.has_open_stream())));
-            let knows_as_much =
-                epoch(folder)?.zip(epoch(copy)?).is_some_and(|(own, other)| own.0 == other.0 && own <= other);
+            let known = epoch(copy)?;
+            let knows_as_much = epoch(folder)?.is_none_or(|own| known.is_some_and(|it| own.0 == it.0 && own <= it));
             anyhow::Ok(knows_as_much && lacking(folder, copy)?.keys().all(|it| it.starts_with(NodeDir::CHECKPOINT)))
         };
         self.found.iter().any(|copy| copy.node == folder.node && has_all(copy).unwrap_or(false))
@@ -115,6 +115,32 @@ impl Copies {
         })
     }
 
+    /// Fails if a local job has gone on from these copies on another host, and has not saved them since. It may have acknowledged
+    /// reads there. Under `srun`, the [last team](super::LastTeam) shows that.
+    pub fn ensure_latest(&self) -> Result<()> {
+        let mut later = Vec::new();
+        for copy in &self.found {
+            let own = copy.node.map_or(Ok(None), |node| self.original(node).record())?.map(|it| it.copy);
+            later.extend(copy.record()?.and_then(|it| it.has_gone_on).map(|(host, id)| (own == Some(id), host, copy)));
+        }
+        let Some((false, host, copy)) = later.iter().max_by_key(|it| it.0) else { return Ok(()) };
+        bail!(
+            "the job has gone on since its last stop, and may have saved reads that cannot be read again; resume it on {host} \
+             with the --state-dir that it had, or if that is lost, go on from the stop with --state-dir {}",
+            copy.state_path().display()
+        )
+    }
+
+    /// Notes in the copies that this `host` is about to take reads, once its nodes have fetched their copies.
+    pub fn note_going_on(&self, host: &str) -> Result<()> {
+        for (copy, node) in self.found.iter().filter_map(|it| Some((it, it.node?))) {
+            if let Some((record, own)) = copy.record()?.zip(self.original(node).record()?) {
+                copy.write_record(&Record { has_gone_on: Some((host.to_owned(), own.copy)), ..record })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Brings the copies of these nodes up to date, which have ended. If OUT has no room for all nodes, it is left as it was.
     pub fn save(&self, nodes: &[usize]) -> Result<()> {
         let (Some(home), nodes) = (self.home.clone(), nodes.to_vec()) else { return Ok(()) };
@@ -130,12 +156,14 @@ impl Copies {
         self.lock(home, node, TIME_TO_DIE)?;
         let (original, copy) = (self.original(node), home.folder(*id, Some(node)));
         let (record, earlier) = (original.record()?.unwrap_or_else(|| record.clone()), copy.work()?);
-        let was_unread = record.was_unread || copy.record()?.is_some_and(|it| it.was_unread);
+        let (was_unread, has_gone_on) = copy.record()?.map(|it| (it.was_unread, it.has_gone_on)).unwrap_or_default();
+        let record = Record { is_copy: true, was_unread: was_unread || record.was_unread, has_gone_on: None, ..record };
         copy.create(identity.mark())?;
         discard::tidy_copy(&copy, |_| false)?;
         let saved = copy
-            .write_record(&Record { is_copy: true, was_unread, ..record })
-            .and_then(|()| add_to(&copy, &original, &self.placement, advance));
+            .write_record(&Record { has_gone_on, ..record.clone() })
+            .and_then(|()| add_to(&copy, &original, &self.placement, advance))
+            .and_then(|()| copy.write_record(&record));
         let work = original.work()?;
         match &saved {
             Ok(()) => discard::tidy_copy(&copy, |it| it.starts_with(NodeDir::CHECKPOINT) && !work.contains_key(it))?,

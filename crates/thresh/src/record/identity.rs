@@ -123,6 +123,7 @@ impl Identity {
             first_links: None,
             slurm_job: None,
             is_copy: false,
+            has_gone_on: None,
         }
     }
 }

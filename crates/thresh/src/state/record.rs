@@ -55,6 +55,9 @@ pub struct Record {
     /// Whether the job's folders in this `OUT/state` are [copies](crate::record::Copies), which serve it wherever it works.
     #[serde(default, rename = "has_moved_to_out", skip_serializing_if = "std::ops::Not::not")]
     pub is_copy: bool,
+    /// In a copy, the host on which a local job has since gone on taking reads, and the [`Self::copy`] of its folder there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_gone_on: Option<(String, u64)>,
 }
 
 /// Begins the last field of a record's text, which is a checksum of all before it. Earlier releases ignore it, and write none.

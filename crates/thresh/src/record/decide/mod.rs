@@ -100,7 +100,9 @@ pub fn meant<'a>(command: &Command, jobs: &'a [Found]) -> Option<&'a Found> {
         let is_shown = command.wants_saved_reads() && record.names == identity.names && verdict == Some(true);
         let may_be_lent = verdict != Some(false) && (job.has_batches || !job.manifests.is_empty());
         let is_meant = (is_own || is_shown || !record.is_replaced) && (has_this_home || may_be_lent);
-        let order = (is_own, is_shown, has_this_home, record.generation);
+        // Local jobs on different hosts do not see each other's generations. But each gives up the copies of those before it.
+        let is_last_to_stop = is_local && !job.copies.is_empty() && !record.is_replaced;
+        let order = (is_own, is_shown, has_this_home, is_last_to_stop, record.generation);
         (identity.concerns(record) && exists && is_meant).then_some((order, job))
     };
     jobs.iter().filter_map(claim).max_by_key(|&(order, _)| order).map(|(_, job)| job)

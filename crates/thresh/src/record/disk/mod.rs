@@ -54,7 +54,14 @@ impl Placement {
                 // The home only says that the job exists, and whether it is kept.
                 let milestone = if node.is_some() { self.record.milestone } else { Milestone::Open };
                 let copy = thresh_files::unique_number();
-                let own = Record { milestone, was_unread: false, copy, is_copy: false, ..self.record.clone() };
+                let own = Record {
+                    milestone,
+                    was_unread: false,
+                    copy,
+                    is_copy: false,
+                    has_gone_on: None,
+                    ..self.record.clone()
+                };
                 folder.write_record(&taken_up(own))?;
             }
             // The job can run without this, so a full disk is no reason to fail.

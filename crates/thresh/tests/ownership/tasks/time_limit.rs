@@ -6,8 +6,8 @@ use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::{OPTIONS, STREAMS, assert_refused, assert_resumes, sandbox, start_step, start_streams};
-use crate::common::layout::has_batches;
+use super::{OPTIONS, STREAMS, assert_all_refuse, assert_refused, assert_resumes, sandbox, start_step, start_streams};
+use crate::common::layout::{edit_record, has_batches};
 use crate::common::{Running, Sandbox, codes, until};
 
 const FILES: &str = "--pause-limit 20 -o out 0.fq 1.fq";
@@ -247,6 +247,77 @@ fn a_step_of_one_task_stops_and_resumes_like_any_other() {
     assert_eq!(codes(start(1, 2, "")), [0], "{}", sandbox.logs());
     sandbox.assert_same("out", "expected", "after the stop");
     assert!(!sandbox.path("out/state").exists() && sandbox.list("host-2").is_empty());
+}
+
+/// Starts the job with two streams as the only task of a step, and gives how to reach it.
+fn start_alone(sandbox: &Sandbox, host: usize) -> (Vec<Running>, String) {
+    let contact = format!("--state-dir host-{host}/state");
+    let args = format!("assemble {OPTIONS} --nodes 2 --host n{host} {contact} {STREAMS}");
+    (vec![sandbox.spawn(&mut sandbox.tasks(0, &[host], &args)[0])], contact)
+}
+
+fn crash(sandbox: &Sandbox, job: Vec<Running>) {
+    drop(job);
+    until("its nodes to die", || sandbox.processes().is_empty());
+}
+
+#[track_caller]
+fn assert_finishes_alone(sandbox: &Sandbox, host: usize) {
+    let (job, contact) = start_alone(sandbox, host);
+    sandbox.wait_for_members(&contact, 2);
+    sandbox.run(&format!("submit {contact} --stream late 1.fq"));
+    assert_eq!(codes(job), [0], "{}", sandbox.logs());
+    sandbox.assert_same("out", "expected", "on one host");
+}
+
+/// Of two jobs of one generation, that with the greater id would be taken.
+#[test]
+fn an_older_job_on_its_host_does_not_displace_the_one_that_has_stopped() {
+    let sandbox = sandbox();
+    let (older, contact) = start_alone(&sandbox, 1);
+    sandbox.wait_for_members(&contact, 2);
+    crash(&sandbox, older);
+    let folder = sandbox.node_folders("host-1/state")[0].parent().unwrap().to_owned();
+    fs::rename(&folder, folder.with_file_name(format!("job-{:x}", u64::MAX))).unwrap();
+    let (job, contact) = start_alone(&sandbox, 2);
+    sandbox.run(&format!("submit {contact} --stream early 0.fq"));
+    stop(&sandbox, job);
+    assert_finishes_alone(&sandbox, 1);
+}
+
+#[test]
+fn a_local_job_whose_stream_has_gone_on_since_its_stop_resumes_only_there() {
+    let sandbox = sandbox();
+    let (job, contact) = start_alone(&sandbox, 1);
+    sandbox.run(&format!("submit {contact} --stream late --no-close 1.fq"));
+    stop(&sandbox, job);
+    let (job, contact) = start_alone(&sandbox, 2);
+    sandbox.run(&format!("submit {contact} --stream early 0.fq"));
+    crash(&sandbox, job);
+    [1, 3].into_iter().for_each(|host| assert_all_refuse(&sandbox, start_alone(&sandbox, host).0, "resume it on n2 "));
+    let (job, contact) = start_alone(&sandbox, 2);
+    sandbox.wait_for_members(&contact, 2);
+    signal(&job);
+    codes(job);
+    assert_finishes_alone(&sandbox, 3);
+}
+
+#[test]
+fn a_fetch_into_a_shared_folder_that_is_cut_short_is_done_again() {
+    let (sandbox, args) = (sandbox(), format!("assemble {OPTIONS} {STREAMS} --state-dir shared"));
+    let first = start_step(&sandbox, 0, &[1, 2, 3], &args);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream early 0.fq");
+    stop(&sandbox, first);
+    // A fetch makes new folders, and gives them their manifests last.
+    for (node, folder) in sandbox.node_folders("shared").iter().enumerate() {
+        ["manifest-0", "manifest-1"].iter().for_each(|it| fs::remove_file(folder.join(it)).unwrap());
+        edit_record(folder, "copy", node);
+    }
+    let second = start_step(&sandbox, 1, &[1, 2, 3], &args);
+    sandbox.run("submit -o out --timeout 30 --stream late 1.fq");
+    assert_eq!(codes(second), [0; 3], "{}", sandbox.logs());
+    sandbox.assert_same("out", "expected", "after the cut");
 }
 
 #[test]
