@@ -7,8 +7,9 @@
 //! |---|---|---|
 //! | `seeds` | The seeds of the contigs, and those of the reads or of the relative | The bucket of their key |
 //! | `hic::contacts` | Each hit, then each ligation, then both ends of each contact | Its pair, its pixel, the homes |
+//! | `hic::outlines` | The ends and the runs of N of contigs that span several pages | The homes |
 //! | `hic::pieces` | Each end of a contact, once it is stretched | The home of the other end |
-//! | `hic::regions` | Labels, then the contacts within each region, then a sample of those between scaffolds | The homes, the region, the first node |
+//! | `hic::regions` | Labels, then the contacts within each region, then a sample of those between scaffolds | The homes, the region, one node |
 //! | `relative` | The seeds that both genomes have once | The homes |
 //! | `sections` | The placed pieces | The bucket of their chromosome |
 //! | `text` | The rows, and then the bases | The pages, and the *tiles* that write a megabase of `scaffolds.fa` each |
@@ -17,7 +18,7 @@
 //! # Memory
 //!
 //! All that grows with the input is in the pool, but for what one task holds. A region or the backbone takes about 100 bytes for each
-//! of its contacts, whose number is [bounded](thresh_rules::chromosomes::regions::Bounds). A home takes 16 bytes for each kilobase of its
+//! of its contacts, whose number is [bounded](thresh_rules::chromosomes::regions::Bounds). A home takes 28 bytes for each kilobase of its
 //! contigs, and a chromosome 2 MB, with 3 bytes for each of its contigs.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -96,8 +97,9 @@ pub fn scaffold(team: &Team, contigs: &Genome, given: Given) -> Result<(Option<S
 
     announce(Step::Order);
     let (ends, shown) = contacts.map(|it| (it.ends, it.shown)).unzip();
-    let order = |ends| hic::order(team, contigs, ends, (figures.depth(), bounds), &|| announce(Step::Advance));
+    let order = |ends| hic::order(team, contigs, ends, bounds, &|| announce(Step::Advance));
     let (ordered, relative) = (ends.map(order).transpose()?, relative.filter(|it| it.kinship.is_close()));
+    figures.counted_ends = ordered.as_ref().map(|it| it.depth.ends);
     let sections = Sections::lay_out(team, contigs, ordered.as_ref(), relative.as_ref())?;
     let writer = sections.name(options, evidence, relative.as_ref().map_or(&[], |it| &it.guides), &mut figures);
     let mut scaffolds = Scaffolds::spell(team, contigs, &sections, writer)?;

@@ -25,11 +25,23 @@ pub(crate) struct Page<'a> {
 }
 
 impl Page<'_> {
-    /// Appends the record of some of the letters, which can be spelt but has no seeds.
-    pub fn write_part(&self, range: Range<usize>, out: &mut Vec<Word>) {
+    /// Lends some of the letters, which can be spelt but have no seeds.
+    fn with_part(&self, range: Range<usize>, work: impl FnOnce(Page)) {
         let marks =
             Marks { spelling: self.marks.spelling.part(narrow(range.start)..narrow(range.end)), ..Marks::default() };
-        Page { bases: self.bases.part(range).sequence(), marks }.write(out);
+        work(Page { bases: self.bases.part(range).sequence(), marks });
+    }
+
+    /// Appends the record of some of the letters.
+    pub fn write_part(&self, range: Range<usize>, out: &mut Vec<Word>) {
+        self.with_part(range, |part| part.write(out));
+    }
+
+    /// Spells some of them.
+    pub fn letters(&self, range: Range<usize>) -> Vec<u8> {
+        let mut letters = Vec::new();
+        self.with_part(range, |part| part.spell(false, &mut letters));
+        letters
     }
 
     /// Appends the letters of either strand.

@@ -162,14 +162,16 @@ fn components(
 ) -> Result<Vec<Component>> {
     let sequences = contigs.sequences(home)?;
     let (pieces, seats): (Vec<_>, Vec<_>) = match ordered {
-        Some(ordered) => ordered.homes[home].get()?.into_iter().map(|(piece, seat)| (piece.bases, seat)).unzip(),
-        None => sequences.iter().map(|it| (it.1.clone(), None)).unzip(),
+        Some(ordered) => {
+            ordered.homes[home].get()?.into_iter().map(|(piece, seat)| (piece.bases, (piece.gap, seat))).unzip()
+        }
+        None => sequences.iter().map(|it| (it.1.clone(), (0, None))).unzip(),
     };
     let matches = relative.map_or_else(|| Ok(vec![None; pieces.len()]), |it| it.place(home, &pieces))?;
-    let components = pieces.into_iter().zip(seats).zip(matches).map(|((bases, seat), in_relative)| {
+    let components = pieces.into_iter().zip(seats).zip(matches).map(|((bases, (gap, seat)), in_relative)| {
         let (name, contig) = sequences[sequences.partition_point(|it| it.1.end <= bases.start)].clone();
         let seat = if ordered.is_some() { seat } else { in_relative.map(|it| it.seat()) };
-        Component { name, contig, bases, seat, in_relative }
+        Component { name, contig, bases: bases.start..bases.end - gap, gap, seat, in_relative }
     });
     Ok(components.collect())
 }

@@ -78,14 +78,15 @@ impl Scaffolds {
         let letters = sections.totals().letters;
         let of_tiles =
             BucketLayout::with_buckets(team, (letters.div_ceil(TILE_LETTERS) as usize).div_ceil(team.size()));
-        let ([wanted, rows], [laid]) =
+        let ([wanted, rows], [laid, omitted, omitted_marks]) =
             together(team, [contigs.letters.layout(team, letters), of_tiles], |[pages, tiles]| {
                 let laid = tiles.map(sections.lists(), |list, outbox| {
-                    sections.rows(list)?.try_fold([0], |laid, row| {
+                    sections.rows(list)?.try_fold([0; 3], |laid, row| {
                         pages.with_outbox(|outbox| ask_for_bases(contigs, &row, outbox))?;
                         let Range { start, end } = row.letters();
+                        let gap = row.component.bases.end..row.component.bases.end + row.component.gap;
                         outbox.send(tile_of(start), &Compact(row))?;
-                        Ok(sums([laid, [mark_of(start..end)]]))
+                        Ok(sums([laid, [mark_of(start..end), gap.end - gap.start, mark_of(gap)]]))
                     })
                 })?;
                 Ok(sums(laid))
@@ -101,8 +102,12 @@ impl Scaffolds {
         let (tiles, arrived): (Vec<_>, Vec<_>) = tiles.into_iter().filter(|it| !it.0.letters.is_empty()).unzip();
         let [filled, received, listed] = team.all_reduce(sums(arrived), |one, other| sums([one, other]))?;
         let totals = [
-            ("the bases in the scaffolds", sections.totals().bases(), contigs.bases()),
-            ("the marks of the bases that were taken from the contigs", covered, mark_of(0..contigs.bases())),
+            ("the bases in the scaffolds", sections.totals().bases() + omitted, contigs.bases()),
+            (
+                "the marks of the bases that were taken from the contigs",
+                covered.wrapping_add(omitted_marks),
+                mark_of(0..contigs.bases()),
+            ),
             ("the checksums of the bases in the scaffolds", received, sent),
             ("the marks of the letters that have been filled in", filled, laid),
             ("the marks of the lines of the AGP", listed, laid),

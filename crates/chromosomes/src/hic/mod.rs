@@ -1,6 +1,7 @@
 //! From the pairs of Hi-C to the seat of each piece in a chromosome.
 
 mod contacts;
+mod outlines;
 mod pieces;
 mod regions;
 
@@ -24,6 +25,8 @@ pub(crate) struct Ordered {
     pub homes: Vec<Kept<Seated>>,
     /// The number of chromosomes.
     pub chromosomes: usize,
+    /// That of the ends that count.
+    pub depth: Depth,
 }
 
 /// Takes the ends that [`Contacts::deliver`] has given. `advance` is called now and then. The whole team must call this.
@@ -31,10 +34,11 @@ pub(crate) fn order(
     team: &Team,
     contigs: &Genome,
     ends: Inbox,
-    (depth, bounds): (Depth, Bounds),
+    bounds: Bounds,
     advance: &(dyn Fn() + Sync),
 ) -> Result<Ordered> {
-    let pieces = Pieces::cut(team, contigs, ends, depth)?;
+    let pieces = Pieces::cut(team, contigs, ends)?;
+    let depth = pieces.depth;
     let (problem, regions) = (Problem { team, pieces: &pieces, depth, bounds, advance }, bounds.regions(depth));
     if regions == 1 {
         return Ok(problem.order(&problem.label(None, |_, _| Some(0))?, false)?.0);

@@ -1,6 +1,7 @@
-//! Passes labels along the contacts, puts each region in order on one thread, and then the backbone on the first node.
+//! Passes labels along the contacts, puts each region in order on one thread, and then the backbone on the node that has most room.
 
 use parking_lot::Mutex;
+use thresh_dna::narrow;
 use thresh_exchange::{Result, Team};
 use thresh_rules::chromosomes::order::{BYTES_PER_CONTACT, BYTES_PER_PART, Seat, Setting};
 use thresh_rules::chromosomes::pieces::{Depth, Piece};
@@ -96,7 +97,7 @@ impl Problem<'_> {
             Ok((Kept::new(team, &seated)?, Kept::new(team, &next.collect())?))
         })?;
         let (homes, next) = seated.into_iter().unzip();
-        Ok((Ordered { homes, chromosomes: chromosomes.count() }, next))
+        Ok((Ordered { homes, chromosomes: chromosomes.count(), depth: self.depth }, next))
     }
 
     /// Brings the pieces of each region, and the contacts among them, to a bucket of its own.
@@ -183,6 +184,7 @@ impl Problem<'_> {
 
     fn order_backbone(&self, seats: &OfPieces<Seat>, backbone: &Backbone) -> Result<Chromosomes> {
         let (team, ends, sample) = (self.team, &self.pieces.ends, self.bounds.of_backbone(self.depth));
+        let root = team.roomiest();
         let found = team.map(self.homes(), |home| {
             Kept::new(team, &Vec::from_iter(seats[home].get()?.into_iter().map(|seat| backbone.find(seat?))))
         })?;
@@ -201,7 +203,7 @@ impl Problem<'_> {
                     if backbone.is_beside(found, other) {
                         inner.add_contact(own.abs_diff(other));
                     } else if sample.has([other, own]) {
-                        outbox.send(0, &[other, own])?;
+                        outbox.send(narrow(root), &[other, own])?;
                     }
                 }
                 Ok(())
@@ -211,13 +213,13 @@ impl Problem<'_> {
         let inner =
             team.all_reduce(inner.into_iter().fold(Distances::default(), Distances::merge), Distances::merge)?;
         let mut chromosomes = None;
-        if team.rank() == 0 {
+        if team.rank() == root {
             let _memory = team.pool().reserve(between.words() / 2 * BYTES_PER_CONTACT)?;
             let contacts = Vec::from_iter(between.take(0)?.records());
             let inner = self.pieces.inner.without_sequences().merge(inner);
             chromosomes = Some(backbone.order(contacts, inner, (sample, self.depth), &|| self.goes_on()));
             team.check()?;
         }
-        Ok(team.all_reduce(chromosomes, Option::or)?.expect("the first node has made them"))
+        Ok(team.all_reduce(chromosomes, Option::or)?.expect("one node has made them"))
     }
 }

@@ -410,3 +410,32 @@ fn the_pairs_of_ten_thousand_lanes_are_counted_for_their_own() {
     assert!(counts.len() >= 10_000 && counts[..10_000].iter().all(|it| it.pairs == 3 && it.placed <= 3));
     assert!(counts.iter().map(|it| it.placed).sum::<u64>() > 27_000);
 }
+
+#[test]
+fn ends_with_telomeres_are_not_joined_however_they_touch() {
+    let mut sample = Sample::new(25, &[600_000], 300_000..300_001);
+    let library = sample.hic(15_000);
+    assert_eq!(ordered(&sample, vec![library.clone()], None, Bounds::USUAL).figures.totals.joins, 1);
+    for (_, letters) in &mut sample.contigs {
+        *letters = [&b"CCCTAAA".repeat(40), &b"ACGT".repeat(100), &letters[..], &b"tttaggg".repeat(40)].concat();
+    }
+    assert_eq!(ordered(&sample, vec![library], None, Bounds::USUAL).figures.totals.joins, 0);
+}
+
+#[test]
+fn a_false_join_of_an_earlier_scaffolder_is_cut_at_its_gap_which_is_left_out() {
+    for gap in [10, 200, 10_000] {
+        let mut sample = Sample::new(26, &[700_000, 600_000, 500_000], 700_000..700_001);
+        let (library, (name, place)) = (sample.hic(40_000), sample.misjoin());
+        let letters = &mut sample.contigs.last_mut().unwrap().1;
+        letters.splice(place..place, vec![b'N'; gap]);
+        let len = letters.len();
+        let result = ordered(&sample, vec![library], None, Bounds::USUAL);
+        let cuts = doubts(&result, "cut").into_iter().map(|it| it[3..6].join(" "));
+        let expected = [format!("{name} 1 {place}"), format!("{name} {} {len}", place + gap + 1)];
+        assert_eq!(Vec::from_iter(cuts), expected);
+        assert!(
+            !result.texts.unwrap()[0].split(|&it| it == b'\n').any(|it| !it.starts_with(b">") && it.contains(&b'N'))
+        );
+    }
+}

@@ -7,7 +7,9 @@ use std::ops::Range;
 use foldhash::HashMap;
 use thresh_dna::base_of;
 use thresh_rules::chromosomes::Position;
+use thresh_rules::chromosomes::outline::Outline;
 use thresh_rules::chromosomes::seeds::{Seeding, Site};
+use thresh_rules::hifi::END_BASES;
 
 use crate::Record;
 
@@ -25,6 +27,20 @@ impl Genome {
             letters.extend(more);
         }
         Self { letters, sequences }
+    }
+
+    pub fn outlines(&self) -> Vec<Outline> {
+        let outline = |(_, bases): &(String, Range<Position>)| {
+            let letters = &self.letters[bases.start as usize..bases.end as usize];
+            let len = letters.len().min(END_BASES);
+            let unknown = bases.clone().zip(letters).filter(|it| it.1.eq_ignore_ascii_case(&b'N'));
+            Outline::new(
+                bases.clone(),
+                [&letters[..len], &letters[letters.len() - len..]],
+                unknown.map(|(at, _)| at..at + 1).collect(),
+            )
+        };
+        self.sequences.iter().map(outline).collect()
     }
 
     pub fn sequence_at(&self, position: Position) -> usize {

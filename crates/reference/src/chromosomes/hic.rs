@@ -1,16 +1,17 @@
 //! Places the Hi-C pairs, cuts the contigs, and puts the pieces in order.
 
-use std::ops::Range;
-
 use rayon::prelude::*;
 use thresh_reads::{Batch, PackedRead};
 use thresh_rules::chromosomes::contacts::{Hit, Ligation, PairCounts, seeds_of_mate};
+use thresh_rules::chromosomes::cuts::{Rates, Spans};
 use thresh_rules::chromosomes::figures::Figures;
 use thresh_rules::chromosomes::order::{Seat, Setting};
-use thresh_rules::chromosomes::pieces::{Depth, Piece, Profile, Spanning};
+use thresh_rules::chromosomes::outline::Outline;
+use thresh_rules::chromosomes::pieces::{Depth, Piece};
+use thresh_rules::chromosomes::profile::{Counts, Densities};
 use thresh_rules::chromosomes::regions::{Backbone, Bounds, GROWING_ROUNDS, Votes, order_region};
 use thresh_rules::chromosomes::seeds::{ReadLengths, Seeding, Site};
-use thresh_rules::chromosomes::{Contact, Distances, Position};
+use thresh_rules::chromosomes::{Contact, Distances};
 
 use super::genome::Genome;
 
@@ -46,12 +47,12 @@ pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut 
     contacts.into_iter().map(|it| it.1).collect()
 }
 
-/// The positions of a piece, with its seat if it has one.
-type Seated = (Range<Position>, Option<Seat>);
+/// A piece, with its seat if it has one.
+type Seated = (Piece, Option<Seat>);
 
-/// Gives all pieces, and the number of chromosomes.
-pub(super) fn order(genome: &Genome, contacts: &[Contact], depth: Depth, bounds: Bounds) -> (Vec<Seated>, usize) {
-    let (pieces, contacts) = cut(genome, contacts, depth);
+/// Cuts and orders contigs by the positions of their contacts. Gives all pieces, and the number of chromosomes.
+pub fn order(contigs: &[Outline], contacts: &[Contact], bounds: Bounds) -> (Vec<Seated>, usize) {
+    let (pieces, contacts, depth) = cut(contigs, contacts);
     let problem = Problem::new(&pieces, &contacts, depth, bounds);
     let (regions, usable) = (bounds.regions(depth), || pieces.iter().map(|it| it.is_usable(depth).then_some(it)));
     let mut labels = Vec::from_iter(usable().map(|piece| piece.map(|_| 0)));
@@ -64,23 +65,34 @@ pub(super) fn order(genome: &Genome, contacts: &[Contact], depth: Depth, bounds:
         problem.vote(&mut labels);
     }
     let (seats, chromosomes) = problem.order(&labels, false);
-    (pieces.iter().zip(seats).map(|(piece, seat)| (piece.bases.clone(), seat.map(|it| it.0))).collect(), chromosomes)
+    (pieces.iter().zip(seats).map(|(piece, seat)| (piece.clone(), seat.map(|it| it.0))).collect(), chromosomes)
 }
 
-/// Gives the pieces, and the contacts by their stretched positions.
-fn cut(genome: &Genome, contacts: &[Contact], depth: Depth) -> (Vec<Piece>, Vec<Contact>) {
-    let mut profiles = Vec::from_iter(genome.sequences.iter().map(|it| Profile::new(it.1.clone(), depth)));
+/// Gives the pieces, the contacts that count by their stretched positions, and the depth of the ends that do.
+fn cut(contigs: &[Outline], contacts: &[Contact]) -> (Vec<Piece>, Vec<Contact>, Depth) {
+    let contig_at = |position| contigs.partition_point(|it| it.bases.end <= position);
+    let (mut counts, mut densities) = (Vec::from_iter(contigs.iter().cloned().map(Counts::new)), Densities::default());
+    contacts.iter().flatten().for_each(|&end| counts[contig_at(end)].add(end));
+    counts.iter().for_each(|it| it.add_to(&mut densities));
+    let (limit, mut usual) = (densities.limit(), Rates::default());
+    let mut spans = Vec::from_iter(counts.into_iter().map(|it| Spans::new(it.profile(limit))));
     for ends in contacts.iter().flat_map(|&[one, other]| [[one, other], [other, one]]) {
-        profiles[genome.sequence_at(ends[0])].add(ends);
+        spans[contig_at(ends[0])].add(ends, &mut usual);
     }
-    let usual = profiles.iter_mut().map(Profile::sum).fold(Spanning::default(), Spanning::merge);
-    let firsts = Vec::from_iter(profiles.iter().scan(0, |ends, it| Some(std::mem::replace(ends, *ends + it.ends()))));
-    let pieces = profiles.iter().zip(&firsts).flat_map(|(profile, &first)| profile.pieces(first, usual));
+    spans.iter().for_each(|it| it.add_pairs(&mut usual));
+    let mut depth = Depth { bases: contigs.last().map_or(0, |it| it.bases.end), ends: 0 };
+    let mut firsts = Vec::new();
+    for contig in &spans {
+        firsts.push(depth.ends);
+        depth.ends += contig.profile.ends();
+    }
+    let pieces = spans.iter().zip(&firsts).flat_map(|(contig, &first)| contig.pieces(first, &usual, depth));
     let stretch = |position| {
-        let contig = genome.sequence_at(position);
-        firsts[contig] + profiles[contig].stretch(position)
+        let contig = contig_at(position);
+        Some(firsts[contig] + spans[contig].profile.stretch_end(position)?)
     };
-    (pieces.collect(), contacts.iter().map(|contact| contact.map(stretch)).collect())
+    let contacts = contacts.iter().filter_map(|&[one, other]| Some([stretch(one)?, stretch(other)?]));
+    (pieces.collect(), contacts.collect(), depth)
 }
 
 struct Problem<'a> {

@@ -17,6 +17,7 @@ use thresh_rules::chromosomes::scaffolds::{
 use thresh_rules::chromosomes::seeds::Seeding;
 
 use self::genome::Genome;
+pub use self::hic::order as order_by_contacts;
 use crate::Record;
 use crate::reads::Given;
 
@@ -52,14 +53,19 @@ pub fn scaffold(contigs: &[Record], given: &Given, bounds: Bounds, options: &Opt
     let Some(evidence) = figures.ordered_by else { return Chromosomes { texts: None, contacts: None, figures } };
 
     let relative = relative.filter(|it| it.kinship.is_close()).unwrap_or_default();
-    let (pieces, count) = match evidence {
+    let (pieces, count): (Vec<_>, _) = match evidence {
         Evidence::HiC => {
-            hic::order(&genome, &Vec::from_iter(contacts.iter().map(|it| it.contact())), figures.depth(), bounds)
+            let (pieces, count) =
+                order_by_contacts(&genome.outlines(), &Vec::from_iter(contacts.iter().map(|it| it.contact())), bounds);
+            figures.counted_ends = Some(pieces.iter().map(|it| it.0.weight()).sum());
+            (pieces.into_iter().map(|(piece, seat)| (piece.bases, piece.gap, seat)).collect(), count)
         }
-        Evidence::Relative => (genome.sequences.iter().map(|it| (it.1.clone(), None)).collect(), relative.guides.len()),
+        Evidence::Relative => {
+            (genome.sequences.iter().map(|it| (it.1.clone(), 0, None)).collect(), relative.guides.len())
+        }
     };
     let (mut chromosomes, mut unplaced) = (vec![Vec::new(); count], Vec::new());
-    for (bases, seat) in pieces {
+    for (bases, gap, seat) in pieces {
         let (name, contig) = genome.sequences[genome.sequence_at(bases.start)].clone();
         let [first, end] =
             [bases.start, bases.end].map(|it| relative.shared.partition_point(|seed| seed.here.centre() < it));
@@ -67,7 +73,7 @@ pub fn scaffold(contigs: &[Record], given: &Given, bounds: Bounds, options: &Opt
         let in_relative = relative::place(&bases, &mut kept, &relative.guides, relative.kinship);
         let seat = if evidence == Evidence::HiC { seat } else { in_relative.map(|it| it.seat()) };
         let list = seat.map_or(&mut unplaced, |seat| &mut chromosomes[seat.scaffold as usize]);
-        list.push(Component { name, contig, bases, seat, in_relative });
+        list.push(Component { name, contig, bases: bases.start..bases.end - gap, gap, seat, in_relative });
     }
     let laid = chromosomes.into_iter().map(Section::of_chromosome).chain([Section::of_unplaced(unplaced)]);
     let (sections, rows): (Vec<Section>, Vec<Vec<Row>>) = laid.unzip();

@@ -79,6 +79,7 @@ impl Chromosomes {
             chromosomes: longest,
             contact_map,
             dot_plot,
+            ..
         } = figures;
         let library = |(files, counts): (_, PairCounts)| HiCLibrary { files, used: counts.verdict().is_ok(), counts };
         let hic = files.into_iter().zip(libraries).map(library).collect();

@@ -28,6 +28,8 @@ pub struct Figures {
     pub libraries: Vec<PairCounts>,
     /// The distinct contacts of the libraries that could be used.
     pub contacts: u64,
+    /// Those of their ends that [count](super::profile), once that is known.
+    pub counted_ends: Option<u64>,
     /// How close the relative is, if one was given.
     pub kinship: Option<Kinship>,
     /// What all scaffolds hold.
@@ -55,11 +57,11 @@ pub struct Listed {
 impl Figures {
     /// The size of the problem that Hi-C poses.
     pub fn depth(&self) -> Depth {
-        Depth { bases: self.contig_bases, ends: 2 * self.contacts }
+        Depth { bases: self.contig_bases, ends: self.counted_ends.unwrap_or(2 * self.contacts) }
     }
 
     /// Whether the contacts are enough to be used.
-    pub fn has_contacts(&self) -> bool {
+    fn has_contacts(&self) -> bool {
         self.depth().contacts_per_mb() >= LEAST_CONTACTS_PER_MB
     }
 
@@ -100,7 +102,7 @@ impl Figures {
         });
         let (mut warnings, per_mb) = (Vec::from_iter(unused), self.depth().contacts_per_mb());
         if warnings.len() < self.libraries.len() && per_mb < AMPLE_CONTACTS_PER_MB {
-            let outcome = match self.has_contacts() {
+            let outcome = match self.ordered_by.is_some() {
                 true => "so chromosomes may be broken or joined end to end",
                 false => "which are too few to build chromosomes",
             };

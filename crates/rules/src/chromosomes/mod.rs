@@ -5,7 +5,7 @@
 //! # By Hi-C
 //!
 //! 1. Each pair is placed by [`seeds`] that the contigs have once, and may give one of the [`contacts`].
-//! 2. Contigs are cut into [`pieces`] where too few contacts span them.
+//! 2. Each contig gets a [`profile`] of its contact ends. Where too few contacts span it, [`cuts`] divide it into [`pieces`].
 //! 3. The pieces are divided into [`regions`] of a bounded size, and each region is put in [`order`] by itself. The
 //!    scaffolds of all regions are then put in order in the same way, which gives the chromosomes. A genome of several regions
 //!    goes through that twice: roughly at first, so that each region of the second time is a stretch of a chromosome.
@@ -18,12 +18,15 @@
 //! [`scaffolds`] and [`pairs_file`] define the files, and [`figures`] and [`picture`] what is reported.
 
 pub mod contacts;
+pub mod cuts;
 mod decay;
 pub mod figures;
 pub mod order;
+pub mod outline;
 pub mod pairs_file;
 pub mod picture;
 pub mod pieces;
+pub mod profile;
 pub mod regions;
 pub mod relative;
 pub mod scaffolds;

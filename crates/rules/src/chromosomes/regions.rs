@@ -15,8 +15,8 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 
-use super::order::{BYTES_PER_CONTACT, Seat, Setting, order};
-use super::pieces::{Depth, Piece};
+use super::order::{BYTES_PER_CONTACT, Part, Seat, Setting, order};
+use super::pieces::{Depth, Piece, Tip};
 use super::{Contact, Distances};
 
 /// Labels are passed on so often, before the first regions are fixed.
@@ -125,17 +125,37 @@ pub struct Scaffold {
     pub weight: u64,
     /// Their bases.
     pub bases: u64,
+    /// Its first, and its last.
+    pub tips: [Tip; 2],
 }
 
 /// Puts the ascending pieces of a region in order. Gives the seat of each, and the scaffolds that are long enough for the backbone.
 pub fn order_region(pieces: &[Piece], contacts: Vec<Contact>, setting: Setting) -> (Vec<Seat>, Vec<Scaffold>) {
-    let mut seats = order(&Vec::from_iter(pieces.iter().map(|it| it.ends.clone())), contacts, setting);
+    let mut seats = order(
+        &Vec::from_iter(pieces.iter().map(|it| Part { places: it.ends.clone(), tips: it.tips })),
+        contacts,
+        setting,
+    );
     let mut scaffolds = BTreeMap::new();
-    for (piece, seat) in pieces.iter().zip(&mut seats) {
-        let scaffold =
-            scaffolds.entry(seat.scaffold).or_insert(Scaffold { name: piece.ends.start, weight: 0, bases: 0 });
+    for (piece, seat) in pieces.iter().zip(&seats) {
+        let scaffold = scaffolds.entry(seat.scaffold).or_insert(Scaffold {
+            name: piece.ends.start,
+            weight: 0,
+            bases: 0,
+            tips: Default::default(),
+        });
         scaffold.weight += piece.weight();
         scaffold.bases += piece.bases.end - piece.bases.start;
+    }
+    for (piece, seat) in pieces.iter().zip(&mut seats) {
+        let scaffold = scaffolds.get_mut(&seat.scaffold).expect("it has just been made");
+        for (end, is_outer) in
+            [seat.offset == 0, seat.offset + piece.weight() == scaffold.weight].into_iter().enumerate()
+        {
+            if is_outer {
+                scaffold.tips[end] = piece.tips[end ^ usize::from(seat.is_reversed)];
+            }
+        }
         seat.scaffold = scaffold.name;
     }
     (seats, scaffolds.into_values().filter(|it| it.weight * MOST_SCAFFOLDS >= setting.depth.ends).collect())
@@ -194,7 +214,9 @@ impl Backbone {
     ) -> Chromosomes {
         self.scaffolds.iter().for_each(|it| inner.add_sequence(it.weight));
         let setting = Setting { depth, inner: &inner, sampled: sample.share(), is_rough: false, goes_on };
-        let mut seats = order(&self.places, contacts, setting);
+        let parts =
+            self.places.iter().zip(&self.scaffolds).map(|(places, it)| Part { places: places.clone(), tips: it.tips });
+        let mut seats = order(&Vec::from_iter(parts), contacts, setting);
         let mut totals = BTreeMap::<u64, [u64; 2]>::new();
         for (seat, scaffold) in seats.iter().zip(&self.scaffolds) {
             let [bases, weight] = totals.entry(seat.scaffold).or_default();

@@ -2,7 +2,7 @@
 //!
 //! The chromosomes come first: those of Hi-C from the longest on, and those of a relative in its order. Each other piece follows
 //! as a scaffold of its own, in the order of the contigs. Pieces of one contig that have come to lie as they did there are one again.
-//! Each base of each contig is in exactly one scaffold.
+//! Each letter of each contig is in exactly one scaffold, but for a run of N at which it has been cut.
 
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
@@ -39,6 +39,8 @@ pub struct Component {
     pub contig: Range<Position>,
     /// Its own.
     pub bases: Range<Position>,
+    /// Its contig has been cut at so many N, which follow it there and are in no scaffold.
+    pub gap: u64,
     /// Its chromosome, if it has one. Of the offsets, only the order matters.
     pub seat: Option<Seat>,
     /// Where it lies in the relative, if that is known.
@@ -60,11 +62,14 @@ impl Component {
     /// Takes in the next component of its scaffold, if the two lie as they did in one contig.
     fn absorb(&mut self, next: &Self) -> bool {
         let is_reversed = self.is_reversed();
-        let [first, second] = if is_reversed { [&next.bases, &self.bases] } else { [&self.bases, &next.bases] };
-        if self.contig != next.contig || is_reversed != next.is_reversed() || first.end != second.start {
+        let [first, second] = if is_reversed { [next, &*self] } else { [&*self, next] };
+        if self.contig != next.contig
+            || is_reversed != next.is_reversed()
+            || first.bases.end + first.gap != second.bases.start
+        {
             return false;
         }
-        self.bases = first.start..second.end;
+        (self.bases, self.gap) = (first.bases.start..second.bases.end, second.gap);
         if let (Some(seat), Some(next)) = (&mut self.seat, next.seat) {
             seat.is_strand_doubtful &= next.is_strand_doubtful;
             seat.weak_joins[usize::from(!is_reversed)] = next.weak_joins[usize::from(!is_reversed)];

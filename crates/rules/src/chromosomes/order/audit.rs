@@ -76,6 +76,7 @@ impl Audit {
                 Touch::Clear | Touch::Strong if is_near || is_territory => (1.0, true),
                 Touch::Strong if trusts_flanks => (RIVAL_SHARE, true),
                 Touch::Clear | Touch::Strong if plain > RIVAL_SCORE => (RIVAL_SHARE, false),
+                Touch::Unknown if is_near && plain > CLEAR_SCORE => (LAST_RESORT_SHARE, true),
                 touch if is_territory || touch == Touch::Faint && may_be_faint => (LAST_RESORT_SHARE, true),
                 _ => (0.0, false),
             };
@@ -112,7 +113,7 @@ impl Layout<'_> {
             if round > 0 && audited.len() == before {
                 return;
             }
-            let background = self.background();
+            let background = self.background(&draft);
             let audit = Audit { territories: self.territories(least_len, decay, &background), draft, background };
             self.join_all(Pass { window, decay, least_len, typical_len, audit: Some(&audit) }, 0.0);
         }

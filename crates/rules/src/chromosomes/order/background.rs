@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use super::draft::Draft;
 use super::layout::{Layout, Spot};
 
 /// A typical scaffold has so many bins, unless all would then have more than so many.
@@ -15,7 +16,9 @@ const MOST_BINS: i64 = 400;
 const FITTED_PAIRS: usize = 10_000;
 /// A pair counts with at most so many times the mean rate, since it may be of one chromosome.
 const GREATEST_RATIO: f64 = 8.0;
-/// A region lacks the third chromosomes. So any two of its stretches may be telomeres, which touch about so many times as often as by chance.
+/// It takes so many chromosomes, since a likeness leaves out three. A region lacks them too.
+const LEAST_CHROMOSOMES: usize = 5;
+/// Any two stretches may then be telomeres, which touch about so many times as often as by chance.
 const TELOMERES_OVER_CHANCE: f64 = 3.0;
 
 /// The scaffolds at one time, in bins.
@@ -39,7 +42,7 @@ pub(super) struct Reach {
 }
 
 impl Layout<'_> {
-    pub(super) fn background(&self) -> Background {
+    pub(super) fn background(&self, draft: &Draft) -> Background {
         let lens = || self.scaffolds.iter().map(|it| it.len());
         let width = (self.n50() / TYPICAL_BINS).max(lens().sum::<i64>() / MOST_BINS).max(1);
         let bins_of = |end: &mut usize, len| Some((len, std::mem::replace(end, *end + (len / width) as usize)..*end));
@@ -47,7 +50,7 @@ impl Layout<'_> {
         let binned = (0..scaffolds.len()).filter(|&it| !scaffolds[it].1.is_empty()).collect();
         let mut background =
             Background { spots: self.spots.clone(), scaffolds, binned, mean: self.chance(), slope: 0.0 };
-        match self.has_most_of_genome() {
+        match self.has_most_of_genome() && draft.chromosomes() >= LEAST_CHROMOSOMES {
             true => background.fit(self),
             false => background.mean *= TELOMERES_OVER_CHANCE,
         }

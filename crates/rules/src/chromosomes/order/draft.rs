@@ -41,6 +41,11 @@ impl Layout<'_> {
 }
 
 impl Draft {
+    /// The number of the scaffolds that are taken for chromosomes.
+    pub fn chromosomes(&self) -> usize {
+        self.lens.iter().flatten().count()
+    }
+
     /// Whether a scaffold of this length is taken for one.
     pub fn is_chromosome(&self, len: i64) -> bool {
         TYPICAL_RATIO * len > self.typical_len

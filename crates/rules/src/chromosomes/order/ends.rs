@@ -7,6 +7,7 @@
 use super::layout::Layout;
 use super::wings::Wings;
 use super::{Expected, Pass, Way};
+use crate::chromosomes::pieces::Tip;
 use crate::ends::UnitigEnd as End;
 
 /// Two ends with fewer contacts are not joined.
@@ -34,11 +35,12 @@ impl Layout<'_> {
         let are_long = |way: &Way| self.lens_of(way.ends).iter().all(|&len| len >= pass.window.width / 2);
         let (mut best, mut highest) =
             (vec![0.0_f64; 2 * self.scaffolds.len()], vec![[0.0; 3]; 2 * self.scaffolds.len()]);
+        let mut best_plain = best.clone();
         for (ways, expected) in pairs.iter().filter(|(ways, _)| are_long(&ways[0])) {
-            for (score, end) in ways.iter().flat_map(|way| way.ends.map(|end| (way.score, end))) {
-                let highest = &mut highest[end.number() as usize];
-                highest[2] = (score * expected.gain / expected.by_chance).max(highest[2]);
-                highest.sort_by(|one, other| other.total_cmp(one));
+            for (score, end) in ways.iter().flat_map(|way| way.ends.map(|end| (way.score, end.number() as usize))) {
+                best_plain[end] = score.max(best_plain[end]);
+                highest[end][2] = (score * expected.gain / expected.by_chance).max(highest[end][2]);
+                highest[end].sort_by(|one, other| other.total_cmp(one));
             }
         }
         let (mut candidates, mut judge) = (Vec::new(), pass.audit.map(|audit| audit.judge(self, &wings, pass)));
@@ -54,6 +56,7 @@ impl Layout<'_> {
             if let Some(judge) = &mut judge {
                 judged = std::array::from_fn(|at| judge(ways[at], judged[at].1));
             }
+            judged = std::array::from_fn(|at| self.by_tips(ways[at], judged[at], &best_plain));
             for (score, end) in
                 judged.iter().flat_map(|(way, _)| way.ends.map(|end| (way.score, end.number() as usize)))
             {
@@ -63,6 +66,20 @@ impl Layout<'_> {
             candidates.extend(top.filter(|it| it.1).map(|it| it.0));
         }
         (candidates, best)
+    }
+
+    /// Overrules what the contacts say of a way, if the contigs know better. It takes the best score of each end, before any deduction.
+    fn by_tips(&self, way: Way, judged: (Way, bool), best_plain: &[f64]) -> (Way, bool) {
+        let tips @ [one, other] = way.ends.map(|end| self.tip(end));
+        let is_best = way.ends.iter().all(|end| way.score >= best_plain[end.number() as usize]);
+        match one {
+            // A contig may also end in such an array within a chromosome, but the next one does not then begin with its other strand.
+            _ if tips.contains(&Tip::Telomere) && (one == other || way.score < SURE_RATIO) => {
+                (Way { score: 0.0, ..way }, false)
+            }
+            Tip::Doubted(_) if one == other && is_best && !judged.1 => (way, true),
+            _ => judged,
+        }
     }
 
     pub(super) fn lens_of(&self, ends: [End; 2]) -> [i64; 2] {

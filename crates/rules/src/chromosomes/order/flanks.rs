@@ -33,12 +33,16 @@ const STRONG_RATIO: f64 = 1.85;
 /// They touch faintly if the share of the background and the deviations are these.
 const FAINTLY_OVER_BACKGROUND: f64 = 0.3;
 const FAINT_DEVIATIONS: f64 = 1.3;
+/// A true join may have only this share of the usual contacts.
+const WEAKEST_SHARE: f64 = 0.5;
 /// Without the first zones of either, they must not surely have less than this share.
 const REFUTING_SHARE: f64 = 0.3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Touch {
     No,
+    /// They have the contacts of a true join, but those would not stand out.
+    Unknown,
     /// As across the border of two compartments, or by chance.
     Faint,
     Clear,
@@ -166,11 +170,14 @@ struct Tally {
     if_apart: f64,
     if_joined: f64,
     variance: f64,
+    /// The contacts of all pairs, unweighted, and those that a true join would give them.
+    plain: [f64; 2],
 }
 
 impl Tally {
     /// Takes the contacts of a pair, and those that are expected without a join and with one.
     fn add(&mut self, found: f64, [apart, joined]: [f64; 2]) {
+        self.plain = [self.plain[0] + found, self.plain[1] + joined];
         if joined > TELLING_RATIO * apart {
             let weight = (joined - apart) / (joined + apart);
             self.found += weight * found;
@@ -182,13 +189,18 @@ impl Tally {
 
     fn touch(&self) -> Touch {
         let excess = self.found - self.if_apart;
-        let exceeds =
-            |over: f64, deviations: f64| excess > (over * self.if_apart).max(deviations * self.variance.sqrt());
-        if exceeds(OVER_BACKGROUND, DEVIATIONS) && excess > LEAST_SHARE * (self.if_joined - self.if_apart) {
+        let exceeds = |excess: f64, over: f64, deviations: f64| {
+            excess > (over * self.if_apart).max(deviations * self.variance.sqrt())
+        };
+        if exceeds(excess, OVER_BACKGROUND, DEVIATIONS) && excess > LEAST_SHARE * (self.if_joined - self.if_apart) {
             let least = self.found - DEVIATIONS * self.found.sqrt();
             if least > STRONG_RATIO * self.if_apart { Touch::Strong } else { Touch::Clear }
-        } else if exceeds(FAINTLY_OVER_BACKGROUND, FAINT_DEVIATIONS) {
+        } else if exceeds(excess, FAINTLY_OVER_BACKGROUND, FAINT_DEVIATIONS) {
             Touch::Faint
+        } else if !exceeds(WEAKEST_SHARE * (self.if_joined - self.if_apart), OVER_BACKGROUND, DEVIATIONS)
+            && self.plain[0] >= WEAKEST_SHARE * self.plain[1]
+        {
+            Touch::Unknown
         } else {
             Touch::No
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::layout::{Layout, Scaffold, reverse};
 use super::{Pass, Way};
 use crate::chromosomes::decay::{Decay, Window};
+use crate::chromosomes::pieces::Tip;
 use crate::ends::UnitigEnd as End;
 
 /// An end is joined only to a partner that is nearly as good as its best.
@@ -92,8 +93,10 @@ impl Layout<'_> {
                 let shorter = sides[0].min(sides[1]);
                 // Between long sides, a join that is merely doubtful is cut too, so that it has to compete with others.
                 let caution = if shorter > window.width { 2.0 } else { 0.75 };
-                shorter > self.nearest() as i64
-                    && (strengths[rank] as f64) < caution * self.expected(decay, sides, window).least()
+                let tips = [self.tips_of(scaffold.parts[rank - 1])[1], self.tips_of(scaffold.parts[rank])[0]];
+                tips == [Tip::Telomere; 2]
+                    || shorter > self.nearest() as i64
+                        && (strengths[rank] as f64) < caution * self.expected(decay, sides, window).least()
             };
             let mut first = 0;
             for rank in (1..scaffold.parts.len()).filter(|&rank| is_weak(rank)).chain([scaffold.parts.len()]) {

@@ -4,9 +4,11 @@ use std::ops::Range;
 
 use thresh_dna::{narrow, narrow_to_bits};
 
-use super::{Seat, Setting};
+use super::{Part, Seat, Setting};
 use crate::chromosomes::Contact;
 use crate::chromosomes::decay::{BIT, Decay, Distances, Window};
+use crate::chromosomes::pieces::Tip;
+use crate::ends::UnitigEnd as End;
 
 /// A part is on the right strand beyond doubt if turning it would lose so many bits.
 const SURE_BITS: i64 = 6;
@@ -95,6 +97,7 @@ impl Scaffold {
 pub(super) struct Layout<'a> {
     pub setting: Setting<'a>,
     lens: Vec<i64>,
+    tips: Vec<[Tip; 2]>,
     /// The links of all parts, and where those of each begin.
     links: Vec<Link>,
     first_links: Vec<usize>,
@@ -108,11 +111,12 @@ pub(super) struct Layout<'a> {
 
 impl<'a> Layout<'a> {
     /// Each part is a scaffold of its own.
-    pub fn new(parts: &[Range<u64>], mut contacts: Vec<Contact>, setting: Setting<'a>) -> Self {
+    pub fn new(parts: &[Part], mut contacts: Vec<Contact>, setting: Setting<'a>) -> Self {
         let mut first_links = vec![0; parts.len() + 1];
         for end in contacts.as_flattened_mut() {
-            let part = parts.partition_point(|part| part.end <= *end);
-            *end = narrow_to_bits(part, PART_BITS) << PLACE_BITS | narrow_to_bits(*end - parts[part].start, PLACE_BITS);
+            let part = parts.partition_point(|part| part.places.end <= *end);
+            *end = narrow_to_bits(part, PART_BITS) << PLACE_BITS
+                | narrow_to_bits(*end - parts[part].places.start, PLACE_BITS);
             first_links[part] += 1;
         }
         (1..=parts.len()).for_each(|part| first_links[part] += first_links[part - 1]);
@@ -124,10 +128,11 @@ impl<'a> Layout<'a> {
             first_links[own] -= 1;
             links[first_links[own]] = Link::new(here, other, there);
         }
-        let lens = parts.iter().map(|part| (part.end - part.start) as i64).collect();
+        let lens = parts.iter().map(|part| (part.places.end - part.places.start) as i64).collect();
+        let tips = parts.iter().map(|part| part.tips).collect();
         let (scaffolds, spots) = (Vec::new(), vec![Spot::default(); parts.len()]);
         let mut layout =
-            Self { setting, lens, links, first_links, scaffolds, spots, divisions: 0, longest_movable: i64::MAX };
+            Self { setting, lens, tips, links, first_links, scaffolds, spots, divisions: 0, longest_movable: i64::MAX };
         layout.settle((0..narrow(parts.len())).map(|number| vec![Oriented { number, is_reversed: false }]));
         layout
     }
@@ -188,6 +193,17 @@ impl<'a> Layout<'a> {
     #[inline]
     fn links_of(&self, part: Oriented) -> &[Link] {
         &self.links[self.first_links[part.number as usize]..self.first_links[part.number as usize + 1]]
+    }
+
+    /// That of the part at one end of a scaffold.
+    pub fn tip(&self, end: End) -> Tip {
+        let parts = &self.scaffolds[end.unitig() as usize].parts;
+        self.tips_of(parts[if end.is_last() { parts.len() - 1 } else { 0 }])[end.side()]
+    }
+
+    /// Those of a part, in the direction of its scaffold.
+    pub fn tips_of(&self, part: Oriented) -> [Tip; 2] {
+        [part.is_reversed, !part.is_reversed].map(|is_last| self.tips[part.number as usize][usize::from(is_last)])
     }
 
     pub fn has_most_of_genome(&self) -> bool {

@@ -11,6 +11,8 @@
 //! The number of chromosomes is not needed: a join is made only if it has a fair share of the contacts of a true one, on
 //! top of what the ends of two chromosomes may have (`ends`). All weak joins between long stretches are then reviewed.
 //!
+//! No end that has a telomere gets a weak join, and a contig whose cut was [doubted](Tip::Doubted) is made whole unless a side has a better partner.
+//!
 //! That gives a draft of the chromosomes, by which each weak join is judged once more (`audit`), and so is each whose `flanks` hardly touch.
 //! Last, the parts with few contacts are given to the chromosomes that those favour (`short`).
 
@@ -35,7 +37,7 @@ use self::audit::Audit;
 use self::layout::Layout;
 use super::Contact;
 use super::decay::{Decay, Distances, Window};
-use super::pieces::Depth;
+use super::pieces::{Depth, Tip};
 use crate::ends::UnitigEnd as End;
 
 /// About the most memory that [`order`] takes for each contact.
@@ -47,6 +49,8 @@ pub const BYTES_PER_PART: usize = 400;
 const NEAREST_BASES: u64 = 1500;
 /// About a hundred contacts span a true join within a window of so many ends.
 const FIRST_WINDOW_ENDS: f64 = 3000.0;
+/// That of the joins has at least the ends of so many bases, or a deeper library would reach over fewer gaps.
+const FIRST_WINDOW_BASES: u64 = 220_000;
 /// Short parts are given to chromosomes in a window that is so many times as wide as the last.
 const SHORT_WINDOWS: i64 = 6;
 /// The window grows no further once it is so many times as wide, and so many rounds are then left.
@@ -78,6 +82,15 @@ pub struct Setting<'a> {
     pub is_rough: bool,
     /// Is asked now and then. Once it says no, the work ends soon, and its result means nothing.
     pub goes_on: &'a dyn Fn() -> bool,
+}
+
+/// What is put in order.
+#[derive(Clone, Debug)]
+pub struct Part {
+    /// The positions that its contacts have.
+    pub places: Range<u64>,
+    /// Its first, and its last.
+    pub tips: [Tip; 2],
 }
 
 /// Where a part lies in a scaffold.
@@ -119,24 +132,26 @@ impl Seat {
     }
 }
 
-/// Gives the seat of each part, in scaffolds that are numbered from 0. The parts are ascending ranges of the positions that the
-/// contacts have, and the order of the contacts changes nothing.
-pub fn order(parts: &[Range<u64>], contacts: Vec<Contact>, setting: Setting) -> Vec<Seat> {
+/// Gives the seat of each part, in scaffolds that are numbered from 0. The parts are ascending, and the order
+/// of the contacts changes nothing.
+pub fn order(parts: &[Part], contacts: Vec<Contact>, setting: Setting) -> Vec<Seat> {
     let mut layout = Layout::new(parts, contacts, setting);
     let typical = layout.n50();
     let ends_for = |contacts: f64| (contacts / setting.sampled) as i64;
     let narrowest = setting.depth.ends_in(30_000).max(1) as i64;
-    let mut width = ends_for(FIRST_WINDOW_ENDS).min(8 * typical).max(narrowest);
+    let mut width = ends_for(FIRST_WINDOW_ENDS).max(setting.depth.ends_in(FIRST_WINDOW_BASES) as i64);
+    width = width.min(8 * typical).max(narrowest);
     let (least, mut decay) = (ends_for(LEAST_JOINED_ENDS).min(typical / 2), layout.decay());
     while width > narrowest && !layout.stands_out(&decay, width) {
         width = width * 2 / 3;
     }
     let (first_width, mut rounds_left) = (width, if setting.is_rough { 1 } else { LAST_ROUNDS });
+    let finest = first_width.min(ends_for(FIRST_WINDOW_ENDS).max(narrowest));
     while rounds_left > 0 && (setting.goes_on)() {
         layout.rejoin(width, least);
         decay = layout.decay();
         let longest = layout.n50();
-        let widest = width.min(first_width.max(longest / SCAFFOLD_PARTS));
+        let widest = width.min(finest.max(longest / SCAFFOLD_PARTS));
         let sizes = std::iter::successors(Some(longest / 2), |size| Some(size / 3));
         for size in sizes.take_while(|&size| size > typical * 3 / 2 && !setting.is_rough && (setting.goes_on)()) {
             let window = layout.window(widest.min(first_width.max(4 * size)));
@@ -155,7 +170,7 @@ pub fn order(parts: &[Range<u64>], contacts: Vec<Contact>, setting: Setting) -> 
     }
     layout.rejoin(width, least);
     let reviewed = layout.window(width.min(4 * first_width));
-    let window = layout.window(reviewed.width.min(first_width.max(layout.n50() / SCAFFOLD_PARTS)));
+    let window = layout.window(reviewed.width.min(finest.max(layout.n50() / SCAFFOLD_PARTS)));
     layout.review(reviewed);
     if !setting.is_rough {
         layout.turn_blocks(0, window);
@@ -265,7 +280,11 @@ mod tests {
             is_rough: false,
             goes_on: &|| true,
         };
-        let seats = order(&[0, 1, 2].map(|it| it * PART..(it + 1) * PART), contacts, setting);
+        let seats = order(
+            &[0, 1, 2].map(|it| Part { places: it * PART..(it + 1) * PART, tips: Default::default() }),
+            contacts,
+            setting,
+        );
         let found = Vec::from_iter(seats.iter().map(|it| (it.scaffold, it.offset / PART, it.is_reversed)));
         let expected = [[(0, 2, true), (0, 0, false), (0, 1, false)], [(0, 0, false), (0, 2, true), (0, 1, true)]];
         assert!(expected.iter().any(|it| found == it), "{found:?}");
