@@ -46,3 +46,5 @@ The guess had been that small frames wait behind the copies. They do not: the pa
 That leisure was too long for a slow host, and [now has a limit](known-waits.md).
 
 A host that is lost in the first second or two after cleaning still costs that again, as it did while the team waited. Two hosts that are lost before the third copy has arrived may now take the graph with them, and the piles are gone by then.
+
+The team [now waits for all three](bugs/two-hosts-take-the-graph-with-them.md) at the end of the index.

@@ -243,10 +243,10 @@ def judge_genome(events: list[dict], truths: list[dict], demand: Callable[[str, 
     for it in of("copies"):
         demand("P130", not it["lacking"], f"`status` said `saved`, and {it['lacking']} batches were synced on too few hosts")
 
-    # The graph has its second copy before the reads are placed, and its third before they are recruited.
+    # The graph has its three copies before the reads are placed.
     if plan["mild"] and faults and all(it["what"] in ("kill", "replace", "loss", "withdrawal") for it in faults):
         lost = {host for it in faults for host in it["hosts"]}
-        phase = {1: "anchor", 2: "recruit"}.get(len(lost))
+        phase = {1: "anchor", 2: "anchor"}.get(len(lost))
         if any(it["phase"] == phase and it["t"] < faults[0]["t"] for it in of("phase")):
             again = [it for it in of("phase") if it["phase"] == "clean" and it["t"] > faults[0]["t"]]
             again = [it for it in again if nodes[it["id"]]["host"] not in lost]
