@@ -11,7 +11,8 @@ If the connection of one ping stalled too, the copy of a checkpoint failed in si
 Replacing the connection outright would make a full link worse, where a handshake takes three slow round trips. Connections that have never answered get no spare, or a crowded start would dial twice.
 A ping gets one after a quarter of its time. Work in the background that fails interrupts the team at once.
 
-**Test.** `a_host_whose_open_connections_all_stall_is_not_left_out`, `connections_that_stall_as_the_job_ends_hide_its_success_from_no_host` and `work_that_fails_interrupts_the_team_before_it_is_waited_for`.
+**Test.** `a_host_whose_open_connections_all_stall_is_not_left_out`, `connections_that_stall_as_the_job_ends_hardly_delay_its_success` and `work_that_fails_interrupts_the_team_before_it_is_waited_for`.
+No simulated host missed the success before the fix, in 150 seeds. The end took 7 to 15 s there, so the second test holds its time. The finder's script shows the exit codes on real processes.
 
 **Cost.** One more connection for each silence of a second.
 

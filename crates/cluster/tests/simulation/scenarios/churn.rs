@@ -6,7 +6,7 @@ use std::time::Duration;
 use thresh_cluster::Phase;
 use thresh_rules::Options;
 
-use crate::disk::Disk;
+use crate::disk::{Ailment, Disk};
 use crate::entropy::{millis, one_in, pick};
 use crate::lanes;
 use crate::schedule::PHASES_OF_PAIRS;
@@ -93,13 +93,17 @@ pub fn the_graph_is_built_once_though_most_hosts_that_saved_it_are_lost() -> Scr
     job
 }
 
+/// The disks are slow, so that its copies take longer than the index.
 pub fn the_graph_outlives_any_two_hosts_as_soon_as_the_work_on_the_pairs_begins() -> Script {
-    let mut job = started(6).with_fixed_latency(Duration::from_millis(20));
+    let mut job = started(5).with_fixed_latency(Duration::from_millis(1));
+    job.wait_until("it is cleaned", |job| job.work_in(1).contains_key(Phase::CLEAN.name()));
+    job.afflict(0..5, Some(Ailment::Slow(30)));
     job.wait_until("the reads are placed", |job| job.work_in(1).contains_key(PHASES_OF_PAIRS[0].name()));
-    let first = fastrand::usize(..6);
-    let victims = [first, (first + 1) % 6];
+    let first = fastrand::usize(..5);
+    let victims = [first, (first + 1) % 5];
     job.cut_power(victims);
     victims.into_iter().for_each(|victim| job.replace_disk(victim, Disk::default()));
+    job.afflict(0..5, None);
     let (status, _) = job.assemble();
     for work in (2..=status.epoch).map(|epoch| job.work_in(epoch)) {
         assert!(!work.contains_key(Phase::CLEAN.name()), "{work:?}");

@@ -7,6 +7,7 @@ use thresh_exchange::Routing;
 
 use super::elasticity::job_of;
 use crate::entropy::{millis, one_in, pick};
+use crate::judge::is_past_ingest;
 use crate::lanes;
 use crate::network::Port;
 use crate::script::{Script, seconds};
@@ -84,9 +85,11 @@ pub fn a_stalled_connection_to_a_partner_keeps_a_client_waiting_for_under_three_
 
 /// As when a firewall loses its state. New connections work.
 fn stall_all(job: &Script, hosts: &[Port]) {
-    for (&host, other) in hosts.iter().flat_map(|host| (0..HOSTS).map(move |other| (host, other))) {
-        job.network().stall(host, other, seconds(3600));
-        job.network().stall(other, host, seconds(3600));
+    for &host in hosts {
+        for other in job.others(&[host]) {
+            job.network().stall(host, other, seconds(3600));
+            job.network().stall(other, host, seconds(3600));
+        }
     }
 }
 
@@ -108,8 +111,8 @@ pub fn a_host_whose_open_connections_all_stall_is_not_left_out() -> Script {
 }
 
 /// Each host has an OUT of its own, so most can learn of the success only by being told.
-pub fn connections_that_stall_as_the_job_ends_hide_its_success_from_no_host() -> Script {
-    let job = job_of(HOSTS, |it| {
+pub fn connections_that_stall_as_the_job_ends_hardly_delay_its_success() -> Script {
+    let job = job_of(3, |it| {
         (it.memory, it.spec.own_inputs, it.spec.parts, it.has_shared_out) = (1 << 30, true, false, false);
     });
     let mut job = job.with_fixed_latency(Duration::from_millis(2));
@@ -118,10 +121,11 @@ pub fn connections_that_stall_as_the_job_ends_hide_its_success_from_no_host() ->
     job.save_half();
     job.save_rest();
     job.close();
-    job.wait_until("it publishes", |job| job.phase_of(0) == Some(thresh_cluster::Phase::PUBLISH));
-    job.wait(millis(0..=30));
-    stall_all(&job, &job.others(&[]));
-    job.wait_until("all have ended", |job| (0..HOSTS).all(|node| !job.is_running(node)));
+    job.wait_until("it assembles", |job| job.phase_of(0).is_some_and(is_past_ingest));
+    job.wait(millis(0..=100));
+    stall_all(&job, pick(&[&[0, 1, 2][..], &[2]]));
+    let took = job.wait_until("all have ended", |job| (0..3).all(|node| !job.is_running(node)));
+    assert!(took < seconds(6), "it took {took:?}");
     job.take_for_closed()
 }
 

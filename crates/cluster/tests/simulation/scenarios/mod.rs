@@ -43,7 +43,7 @@ scenarios! {
     connections::connections_that_stall_for_ten_seconds_cost_under_three: 12,
     connections::connections_that_keep_stalling_and_breaking_change_no_byte: 12,
     connections::a_host_whose_open_connections_all_stall_is_not_left_out: 12,
-    connections::connections_that_stall_as_the_job_ends_hide_its_success_from_no_host: 12,
+    connections::connections_that_stall_as_the_job_ends_hardly_delay_its_success: 12,
     connections::a_large_team_goes_on_within_four_seconds_of_losing_its_leader: 2,
     connections::a_large_team_waits_out_a_pause_and_goes_on_within_three_seconds_of_a_loss: 2,
     connections::a_stalled_connection_to_a_partner_keeps_a_client_waiting_for_under_three_seconds: 4,
