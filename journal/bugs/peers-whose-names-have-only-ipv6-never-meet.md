@@ -6,8 +6,8 @@
 
 **Cause.** A node with a host name listened on all addresses of IPv4 alone.
 
-**Fix.** If its name has an address of IPv6, it listens on both kinds.
+**Fix.** It listens on both kinds. My first fix did so only if its own lookup of its name gave IPv6. A tester of that fix, a model, showed that Debian gives a host's own name as 127.0.1.1.
 
-**Test.** `a_name_with_an_address_of_ipv6_is_reached_by_both_kinds`.
+**Test.** `a_host_with_a_name_is_reached_by_both_kinds_of_address`.
 
-**Cost.** One lookup at the start.
+**Cost.** None.

@@ -7,6 +7,7 @@
 **Cause.** The reduced graph went to rank 0. A stage had only one way to end a job, which meant that the same command might succeed.
 
 **Fix.** What one node must hold goes to `Team::roomiest`. `Context::refuse` ends a job with 1, and the message says that the nodes of a command share its memory. The limit on the number of reads takes that way too.
+A tester of this fix, a model, crashed the one large host, and the rest exited with 1 though a retry worked. So a team that lacks any node still gives 75.
 
 **Test.** `the_graph_of_hifi_reads_goes_to_the_host_with_most_room_and_is_refused_if_none_has_enough`.
 

@@ -19,7 +19,7 @@ pub trait Progress: Sync {
     fn advance(&self);
     /// Ends the whole job with this message. No other team will try again, but the same command may succeed.
     fn fail(&self, message: String);
-    /// The same, for a reason that the same command would meet again.
+    /// The same, for a reason that the same nodes would meet again.
     fn refuse(&self, message: String) {
         self.fail(message);
     }

@@ -76,7 +76,7 @@ impl Context<'_> {
         self.node.ids[self.team.rank()]
     }
 
-    /// Ends the whole job for a reason that the same command would meet again. Gives the error that the stage should return.
+    /// Ends the whole job for a reason that the same nodes would meet again. Gives the error that the stage should return.
     pub fn refuse(&self, message: String) -> Interrupted {
         self.progress.refuse(message);
         Interrupted::Dissolved

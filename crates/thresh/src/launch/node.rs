@@ -1,7 +1,7 @@
 //! Makes this process one node of a job.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -221,14 +221,13 @@ fn cannot_start(folder: &Path, error: io::Error) -> anyhow::Error {
 
 /// Listens on `host` alone if that is an IP address. A host name may stand for several, so then it listens on all.
 pub fn listen(host: &str, port: u16) -> io::Result<TcpListener> {
-    let address = format!("{host}:{port}");
     if host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok() {
-        return thresh_transport::listen(address);
+        return thresh_transport::listen(format!("{host}:{port}"));
     }
-    // Such a socket takes IPv4 too, but not every host can make one.
-    let has_ipv6 = address.to_socket_addrs().is_ok_and(|mut all| all.any(|it| it.is_ipv6()));
-    let any = [SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)), (Ipv4Addr::UNSPECIFIED, port).into()];
-    thresh_transport::listen(&any[usize::from(!has_ipv6)..])
+    // The first takes IPv4 too, but not every host can make it.
+    thresh_transport::listen(
+        &[SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)), (Ipv4Addr::UNSPECIFIED, port).into()][..],
+    )
 }
 
 #[cfg(test)]
@@ -237,10 +236,9 @@ mod tests {
 
     use super::*;
 
-    /// With its scope, the address is no plain literal, and so is looked up like a name.
     #[test]
-    fn a_name_with_an_address_of_ipv6_is_reached_by_both_kinds() {
-        let listener = listen("[::1%1]", 0).unwrap();
+    fn a_host_with_a_name_is_reached_by_both_kinds_of_address() {
+        let listener = listen("host1", 0).unwrap();
         let port = listener.local_addr().unwrap().port();
         TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
         let has_ipv6 = TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok();

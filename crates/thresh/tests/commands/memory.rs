@@ -524,9 +524,12 @@ fn the_graph_of_hifi_reads_goes_to_the_host_with_most_room_and_is_refused_if_non
     let read = |start: usize| format!(">{start}\n{}\n", &genome[start..start + 2500]);
     sandbox.write("reads.fa", String::from_iter((0..genome.len() - 2500).step_by(160).map(read)));
     let job = "assemble reads.fa --job-name sample -t 1 -o out#";
-    let alone = "--peers 127.0.0.1:1,127.0.0.1:2 --rank 0 --secret-file secret --memory 8M";
+    let alone = "--peers 127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 --rank 0 --secret-file secret --memory 8M";
     let least = format!("--memory {}M", needed(&sandbox.fail(&format!("{job} {alone}"))));
-    assert_eq!(codes(sandbox.start_peers(job, &[&least, &least])), [1, 1], "{}", sandbox.logs());
+    assert_eq!(codes(sandbox.start_peers(job, &[&*least; 3])), [1, 1, 1], "{}", sandbox.logs());
     assert!(sandbox.logs().contains("to lay out the graph"), "{}", sandbox.logs());
-    assert_eq!(codes(sandbox.start_peers(job, &[&least, "--memory 400M"])), [0, 0], "{}", sandbox.logs());
+    // A retry may work while any host is away, as the third is, which prints only its help.
+    let without_third = format!("{least} --gone 2");
+    assert_eq!(codes(sandbox.start_peers(job, &[&without_third, &without_third, "--help"])), [75, 75, 0]);
+    assert_eq!(codes(sandbox.start_peers(job, &[&least, &least, "--memory 400M"])), [0, 0, 0], "{}", sandbox.logs());
 }

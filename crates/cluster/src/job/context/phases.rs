@@ -60,7 +60,9 @@ impl Progress for Phases<'_> {
     }
 
     fn refuse(&self, message: String) {
-        self.reporter.fail(Outcome::Refused(message));
+        // A node that is away may have what these lack.
+        let is_whole = self.member.view.absent.is_empty();
+        self.reporter.fail(if is_whole { Outcome::Refused(message) } else { Outcome::Failed(message) });
     }
 
     fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64) {
