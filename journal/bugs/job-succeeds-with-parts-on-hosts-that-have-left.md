@@ -6,8 +6,10 @@
 
 **Cause.** The last look at the results counted what any member saw. And under `--parts` every member sees the manifest, so the word of any one ended the job, even after the leader had dropped the holders.
 
-**Fix.** A team knows which of its members are leaving. What an earlier team has left on those counts as missing, so the results are made again. Under `--parts`, a member's word ends the job only while its team is whole.
+**Fix.** The leader takes no word of success from a team that has a leaving member, if the job has parts or a stream. The next team looks again, and makes what is missing. Under `--parts` the team must also be whole.
 
-**Test.** `parts_on_hosts_that_leave_as_the_job_ends_are_made_again`.
+My first fix, in `aa184cc7`, had leaving members overlook what an earlier team had left on them. A tester of that fix, a model, showed that the team in which they hand over may itself publish on them, and that whole results of a stream have the same flaw.
 
-**Cost.** A loss in the last moment of a job with `--parts` takes one more epoch.
+**Test.** `parts_on_hosts_that_leave_as_the_job_ends_are_made_again` and `the_results_of_a_stream_are_not_left_on_hosts_that_leave`.
+
+**Cost.** A loss in the last moment of a job with `--parts`, or a SIGTERM in that of a stream job, takes one more epoch.

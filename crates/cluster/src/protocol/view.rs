@@ -53,7 +53,7 @@ pub(crate) struct View {
     /// Members that are unfit, and are there only for reads that no other node has. They are given no other work.
     pub suppliers: Vec<usize>,
     /// Those of the suppliers that have been asked to leave, unless all members have. Nothing may rely on them, so they have no vote
-    /// on the next team, and the results that they hold do not count.
+    /// on the next team, and the job does not end on results that they may hold.
     #[serde(default)]
     pub leaving: Vec<usize>,
     /// How long a link between members may be silent.

@@ -214,6 +214,9 @@ mod tests {
             let goes_on = |it: Leisure| async { tokio::time::timeout(Duration::from_millis(20), it.wait(HOUR)).await };
             let outcomes = [low, high, brief, later].map(|it| team.wait_for_self(goes_on(it)).unwrap().is_ok());
             assert_eq!(outcomes, [false, true, true, false]);
+            let more_urgent = team.leisure(Urgency::High, HOUR);
+            team.hurry(Urgency::Low);
+            team.wait_for_self(goes_on(more_urgent)).unwrap().unwrap();
         });
     }
 

@@ -224,8 +224,7 @@ impl Deadline {
             return Some(Outcome::Refused(format!("a new command names other reads for node {node}; {remedy}")));
         }
         let reached = roster.reports().find_map(|(_, report)| match &report.state {
-            // Parts lie on all members, so the word of one holds only while the others stay.
-            State::Reached(Outcome::Published(_)) if roster.config.spec.parts && !roster.is_whole() => None,
+            State::Reached(Outcome::Published(_)) if roster.may_be_losing_results() => None,
             State::Reached(outcome) => Some(outcome.clone()),
             _ => None,
         });

@@ -4,7 +4,6 @@
 //! that holds the contigs may have been lost since, or somebody may have removed them while the job served lookups.
 //! So each member remembers the files that were published, and the team looks at them again before it reports success.
 //! If any is missing, the team publishes again. But a part whose holders have been restarted is first looked for by its checksum.
-//! What an earlier team has left on a member that is now leaving counts as missing.
 //!
 //! Parts, and the results of a stream, must also be on as many hosts as the reads, and the latter in as many racks. If they would not, and the team that is about to end
 //! the job is a later one with more of those, it tries to publish again too. If it has no more, or that fails, the job succeeds all the
@@ -116,9 +115,7 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
         (out::describe_place(config, &config.out.join(name)), config.location.host.clone())
     };
     let (own_outline, mut files) = remembered.map_or((None, Vec::new()), |it| (Some(it.outline), it.files));
-    let is_leaving = member.view.leaving.contains(&member.node());
-    let is_relied_on = !is_leaving || own_outline.as_ref().is_some_and(|it| it.epoch == member.view.epoch);
-    files.retain(|file| is_relied_on && FileVersion::of(&file.path) == Some(file.version));
+    files.retain(|file| FileVersion::of(&file.path) == Some(file.version));
     let own_parts = files.iter().filter(|file| config.spec.parts && file.number > 0).count();
     let mut own_seen = FixedBitSet::from_iter(files.iter().map(|file| file.number));
     let sightings_of =
@@ -146,10 +143,7 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     let Sightings { mut seen, mut place, parts: copies_seen } = sightings;
     if let Some(manifest) = manifest.filter(|_| seen.count_ones(..) < file_count) {
         let is_listing = |text: &[u8]| hash_of(&text) == manifest;
-        own_seen.extend(
-            out.drafts()
-                .sound_parts(is_listing, &config.location.host, |number| is_relied_on && !seen.contains(number)),
-        );
+        own_seen.extend(out.drafts().sound_parts(is_listing, &config.location.host, |number| !seen.contains(number)));
         Sightings { seen, place, .. } = team.all_reduce(sightings_of(&own_seen), Sightings::merge)?;
     }
     let is_here = own_seen.contains(0);

@@ -278,6 +278,25 @@ pub fn parts_on_hosts_that_leave_as_the_job_ends_are_made_again() -> Script {
     job.take_for_closed()
 }
 
+/// The team in which they hand over may get to the end before they have gone.
+pub fn the_results_of_a_stream_are_not_left_on_hosts_that_leave() -> Script {
+    let job = job_of(5, |it| (it.spec.own_inputs, it.spec.parts, it.has_shared_out) = (true, false, false));
+    let mut job = job.with_fixed_latency(millis(1..=1));
+    job.start_all();
+    job.await_whole_team();
+    job.save_half();
+    job.save_rest();
+    job.close();
+    let phase = pick(&[Phase::COUNT, Phase::JOIN, Phase::PUBLISH]);
+    job.wait_until("it has got that far", |job| job.work_in(1).contains_key(phase.name()));
+    job.terminate([0, 1]);
+    job.wait_until("the job is over", |job| (2..5).all(|node| !job.is_running(node)));
+    let outs = job.judge().workload.outs();
+    let copies = outs[2..].iter().filter(|out| thresh_files::out::finished(out).unwrap().is_some()).count();
+    assert!(copies == 2 || job.judge().teams().len() == 1, "{copies} copies are left");
+    job.take_for_closed()
+}
+
 pub fn all_hosts_leave_soon_if_all_are_asked_to() -> Script {
     let hosts = pick(&[2, 3, 8]);
     let mut job = half_saved(hosts, |_| ());

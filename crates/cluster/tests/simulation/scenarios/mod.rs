@@ -109,6 +109,7 @@ scenarios! {
     elasticity::hosts_that_leave_together_hand_over_both_copies: 24,
     elasticity::a_stream_goes_on_though_most_of_its_hosts_leave_together: 24,
     elasticity::parts_on_hosts_that_leave_as_the_job_ends_are_made_again: 12,
+    elasticity::the_results_of_a_stream_are_not_left_on_hosts_that_leave: 24,
     elasticity::all_hosts_leave_soon_if_all_are_asked_to: 12,
     elasticity::a_job_resumes_on_any_number_of_hosts: 40,
     endurance::an_old_disk_catches_up_before_it_votes: 18,

@@ -621,6 +621,14 @@ impl Roster {
         open.map(|source| source.declared.name.clone()).collect()
     }
 
+    /// Whether the next team must look at the results again, since some copies that this one has seen may be going. Parts lie on all
+    /// members, and the results of a stream take the place of its reads.
+    pub fn may_be_losing_results(&self) -> bool {
+        let (has_parts, leaving) = (self.config.spec.parts, self.reports().filter(|(_, it)| it.is_leaving).count());
+        let are_some_leaving = !self.manifest().view.leaving.is_empty() || (1..self.members.len()).contains(&leaving);
+        has_parts && !self.is_whole() || (has_parts || self.manifest().has_stream()) && are_some_leaving
+    }
+
     /// Whether the present team has found the contigs in place, and has lost no member since.
     pub fn is_published(&self) -> bool {
         let is_published = |state: &State| matches!(state, State::Published | State::Reached(Outcome::Published(_)));
