@@ -516,9 +516,8 @@ fn two_thousand_lanes_of_mate_pairs_keep_within_the_least_memory() {
     assert!(peaks(&sandbox).iter().all(|peak| 3 * peak <= mebibytes << 20), "{:?} of {mebibytes}M", peaks(&sandbox));
 }
 
-/// Short reads of one length contain no others, so all are in the graph.
-#[test]
-fn the_graph_of_hifi_reads_goes_to_the_host_with_most_room_and_is_refused_if_none_has_enough() {
+/// Short reads of one length contain no others, so all are in the graph. Gives a job of three peers, and their least memory.
+fn with_large_graph() -> (Sandbox, &'static str, String) {
     let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
     let genome = random_letters(&mut rng, 30_000_000);
     let read = |start: usize| format!(">{start}\n{}\n", &genome[start..start + 2500]);
@@ -526,6 +525,21 @@ fn the_graph_of_hifi_reads_goes_to_the_host_with_most_room_and_is_refused_if_non
     let job = "assemble reads.fa --job-name sample -t 1 -o out#";
     let alone = "--peers 127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 --rank 0 --secret-file secret --memory 8M";
     let least = format!("--memory {}M", needed(&sandbox.fail(&format!("{job} {alone}"))));
+    (sandbox, job, least)
+}
+
+/// See journal/bugs/small-first-host-fails-a-hifi-job.md.
+#[test]
+#[should_panic = "it has found all overlaps first"]
+fn a_graph_that_fits_no_host_is_expected_to_be_refused_too_late() {
+    let (sandbox, job, least) = with_large_graph();
+    assert_eq!(codes(sandbox.start_peers(&format!("{job} --log debug"), &[&*least; 3])), [1, 1, 1]);
+    assert!(!sandbox.logs().contains("enters overlap"), "it has found all overlaps first");
+}
+
+#[test]
+fn the_graph_of_hifi_reads_goes_to_the_host_with_most_room_and_is_refused_if_none_has_enough() {
+    let (sandbox, job, least) = with_large_graph();
     assert_eq!(codes(sandbox.start_peers(job, &[&*least; 3])), [1, 1, 1], "{}", sandbox.logs());
     assert!(sandbox.logs().contains("to lay out the graph"), "{}", sandbox.logs());
     // A retry may work while any host is away, as the third is, which prints only its help.
