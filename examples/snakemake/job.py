@@ -38,7 +38,7 @@ def memory_mb(plan: str, most_mb: int) -> int:
 
 def plan(panel: Panel, sample: str, log: Path) -> None:
     limits = ["--nodes", "1", "--threads", str(panel.settings["threads"]), "--memory", "1000T"]
-    job = panel.job("count", sample)
+    job = panel.job("assemble", sample)
     command = [THRESH, "plan", "--json", *limits, *panel.option("genome_size"), *job.reference, *job.inputs]
     with files.create(log) as messages:
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=messages, text=True, check=False)

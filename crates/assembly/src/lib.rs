@@ -30,6 +30,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod beside_overlaps;
 mod carry;
 mod checkpoint;
 mod context;
@@ -66,13 +67,13 @@ use std::sync::Arc;
 use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Urgency};
 use thresh_graph::Sequences;
+use thresh_rules::hifi::TooNoisy;
 use thresh_rules::pairs::Unusable;
 use thresh_rules::warning::Code;
 use thresh_rules::{Checked, RoundSpec};
 
 use crate::carry::Carried;
 pub use crate::checkpoint::{Checkpoint, Checkpoints, Portions, Role, Slot, digest, save_value};
-pub use crate::context::hifi_choice::are_hifi;
 pub use crate::context::roles::{RoleReads, SplitReads};
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::{Assembly, Sample};
@@ -80,7 +81,6 @@ pub use crate::contigs::{Finished, Lengths, Statistics};
 pub use crate::count::{
     CountedReads, EarlyStart, HeadStart, KmerList, ReadSoFar, ServedShards, Tables, share_by_capacity,
 };
-pub use crate::hifi::assemble_hifi;
 pub use crate::measure::{lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
@@ -104,7 +104,26 @@ pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: 
     stages(context, sampled, tables, memo).run()
 }
 
-/// The same as a chain that has not run yet, to which further stages can be added.
+/// Assembles the [long reads](SplitReads::for_overlaps) of a job by their overlaps, unless they are too noisy. What only its short
+/// reads have becomes alternates. The whole team must call this.
+pub fn assemble_by_overlaps(
+    long: &Context,
+    split: &SplitReads,
+    tails: &TailCache,
+    sampled: &SampleMemo,
+    tables: &Tables,
+) -> Result<Result<Finished, TooNoisy>> {
+    let mut finished = hifi::assemble_hifi(long)?;
+    if let Ok(Finished { sequences, statistics, .. }) = &mut finished {
+        if !split.shows_long_reads() {
+            beside_overlaps::complete(sequences, &split.context(), tails, sampled, tables)?;
+        }
+        statistics.lookup_k = tables.served_round().map(|round| round.k);
+    }
+    Ok(finished)
+}
+
+/// The same as [`assemble`], as a chain that has not run yet, to which further stages can be added.
 pub fn stages<'a>(
     context: &'a Context,
     sampled: &'a SampleMemo,

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use thresh_rules::roles::{Part, Roles};
+
 use crate::batch::Batch;
 use crate::layout::{Fields, push_entry};
 use crate::pack::{self, LANES, Packed};
@@ -48,6 +50,13 @@ impl Batch {
         let mut builder = BatchBuilder::default();
         self.packed_reads().filter(|read| lengths.contains(&read.len())).for_each(|read| builder.push_read(read));
         builder.finish(self.is_last())
+    }
+
+    /// Those of its reads that are in one part, if it is of this lane. Long reads have no mates.
+    pub fn part(self, part: Part, roles: &Roles, lane: usize) -> Self {
+        let lengths = roles.lengths(part, lane, self.is_paired());
+        let is_whole = lengths == (0..usize::MAX) && (part == Part::Short || !self.is_paired());
+        if is_whole { self } else { self.with_lengths(lengths) }
     }
 
     /// Packs pairs given as letters.

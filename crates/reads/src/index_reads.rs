@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
+pub use thresh_rules::roles::LONGEST_INDEX;
+
 use crate::batch::Batch;
 use crate::error::MateError;
 use crate::mates::FileStart;
 
-/// An index, a UMI or a cell's barcode has at most this many letters.
-pub const LONGEST_INDEX: u64 = 30;
 /// Those of an index among pairs. A shorter read is what a trimmer has left, and a longer one is still of use as a mate.
 const LENGTHS_IN_PAIRS: Range<u64> = 4..24;
 const TELLING_PAIRS: usize = 16;

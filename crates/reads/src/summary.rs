@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use thresh_rules::roles::Totals;
 
 /// Runs of ACGT up to this length are counted for each length. A longer run holds a k-mer for every allowed k, so the
 /// number and the total length of such runs are enough.
@@ -51,6 +52,13 @@ impl Summary {
     /// The number of the runs of ACGT that are longer than 512, and their bases.
     pub fn long_stretches(&self) -> (u64, u64) {
         (self.long_count, self.long_bases)
+    }
+
+    /// The figures by which a lane gets its role.
+    pub fn totals(&self) -> Totals {
+        let Self { reads, pairs, bases, long_count: long_runs, long_bases: long_run_bases, .. } = *self;
+        let longest_short_run = self.short.keys().next_back().map_or(0, |&length| length.into());
+        Totals { reads, pairs, bases, long_runs, long_run_bases, longest_short_run }
     }
 
     /// Each length of the other runs, with their number.

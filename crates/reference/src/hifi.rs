@@ -9,7 +9,6 @@ use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::format::{GFA_HEADER, Names};
 use thresh_rules::hifi::alleles::{Allele, sightings};
-use thresh_rules::hifi::choice::{Probes, probe, sampled_seeds, suffice};
 use thresh_rules::hifi::differences::Alternate;
 use thresh_rules::hifi::graph::{Graph, Node};
 use thresh_rules::hifi::layout::Draft;
@@ -41,28 +40,13 @@ impl Given {
     }
 }
 
-/// Whether some `long` reads are assembled without the `short` ones.
-pub(crate) fn are_better_alone(long: &crate::Reads, short: &crate::Reads, options: &Options) -> bool {
-    let (bases, mut cutter, mut words) = (long.summary.bases, Cutter::default(), Vec::new());
-    if !hifi::applies(options, 0, bases, long.summary.long_stretches()) {
-        return false;
-    }
-    let sampled = short.batches.iter().flat_map(Batch::packed_reads);
-    let probes = Probes::new(sampled.filter_map(|it| probe(it.len(), |at| it.word(at), short.summary.reads)).collect());
-    let mut keys = Vec::new();
-    for read in long.batches.iter().flat_map(Batch::packed_reads) {
-        keys.extend(sampled_seeds(Bases::pack(read.len(), |at| read.word(at), &mut words), bases, &mut cutter));
-    }
-    let counts = |reads: &crate::Reads| {
-        let (all, mut counts) = (reads.batches.iter().flat_map(Batch::packed_reads), probes.uncounted());
-        all.for_each(|read| probes.count(read.len(), |at| read.word(at), &mut counts));
-        counts
-    };
-    suffice(keys) && counts(long).lacking_per_mille(&counts(short)).is_none()
-}
-
-/// Fills in the sequences and the spectrum of an assembly.
-pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) -> Result<Assembly, TooNoisy> {
+/// Fills in the sequences and the spectrum of an assembly. `complete` adds what only short reads have.
+pub(crate) fn assemble(
+    batches: &[Batch],
+    read_bases: u64,
+    options: &Options,
+    complete: impl FnOnce(Sequences) -> Sequences,
+) -> Result<Assembly, TooNoisy> {
     let given = distinct_reads(batches);
     let read = |(id, it): (ReadId, &Given)| (id, Read { id, weight: it.copies, skipped: 0, tokens: it.tokens.clone() });
     let mut reads = Reads::from_iter((0..).zip(&given).map(read));
@@ -76,7 +60,7 @@ pub(crate) fn assemble(batches: &[Batch], read_bases: u64, options: &Options) ->
     let drafts = string_graph(&reads, &overlaps).lay_out(options);
     let (alleles, novel) = alleles(&drafts, &reads);
     let (drafts, ploidy) = purged(drafts, alleles, |draft| novel.contains(&draft), Stated::new(options, read_bases));
-    let sequences = spell(&drafts, &reads, &overlaps, &given, options).in_order();
+    let sequences = complete(spell(&drafts, &reads, &overlaps, &given, options)).in_order();
     let (mut figures, mut gfa, locations) = (Figures::default(), GFA_HEADER.to_vec(), locations(&sequences.contigs));
     for (name, contig) in (0..).zip(&sequences.contigs) {
         // The reference has no use for the telomeres.

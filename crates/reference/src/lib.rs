@@ -24,6 +24,7 @@ mod output;
 mod pairs;
 mod piles;
 mod reads;
+mod roles;
 mod round;
 mod sample;
 mod second_genome;
@@ -36,6 +37,7 @@ use std::convert::Infallible;
 use thresh_dna::{Spectrum, with_width};
 use thresh_reads::Summary;
 use thresh_rules::pairs::Unusable;
+use thresh_rules::roles::Method;
 use thresh_rules::{Carrying, Check, Options, ReadFacts, RoundSpec, Rules, Series, UnitigDepths};
 
 pub use crate::contigs::{Contig, Sequences};
@@ -62,14 +64,35 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
 }
 
 fn assemble_contigs(reads: &Reads, options: &Options) -> Assembly {
-    let long = Reads::from_batches(reads.long_batches.clone());
-    let reads = if hifi::are_better_alone(&long, reads, options) { &long } else { reads };
-    let Summary { pairs, bases, .. } = reads.summary;
-    if reads.long.is_empty() && thresh_rules::hifi::applies(options, pairs, bases, reads.summary.long_stretches()) {
-        let refused = |reason| Assembly { too_noisy: Some(reason), ..Assembly::default() };
-        let assembly = hifi::assemble(&reads.batches, bases, options).unwrap_or_else(refused);
-        return Assembly { reads: reads.summary.reads, bases, ..assembly };
+    match reads.method {
+        None => assemble_contigs(&reads.with_roles(options), options),
+        Some(Method::Kmers) => assemble_by_kmers(reads, options),
+        Some(Method::Overlaps) => assemble_by_overlaps(reads, options),
     }
+}
+
+fn assemble_by_overlaps(reads: &Reads, options: &Options) -> Assembly {
+    let complete = |sequences: Sequences| {
+        if reads.summary.reads == 0 {
+            return sequences;
+        }
+        let (options, trimmed) = (&options.beside_overlaps(), options.trim.then(|| reads.trimmed()));
+        let reads = trimmed.as_ref().unwrap_or(reads);
+        sample::with_facts(reads, options, |facts| {
+            let rounds = Series::choose(options, facts).without_pairs;
+            sequences.completed(&checked_graph(reads, options, facts, &rounds, false).graph)
+        })
+    };
+    let Summary { reads: count, bases, .. } = Reads::from_batches(reads.long_batches.clone()).summary;
+    let refused = |reason| Assembly { too_noisy: Some(reason), ..Assembly::default() };
+    Assembly {
+        reads: count,
+        bases,
+        ..hifi::assemble(&reads.long_batches, bases, options, complete).unwrap_or_else(refused)
+    }
+}
+
+fn assemble_by_kmers(reads: &Reads, options: &Options) -> Assembly {
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
     let reads = trimmed.as_ref().unwrap_or(reads);
     sample::with_facts(reads, options, |facts| assemble_trimmed(reads, given, options, facts))

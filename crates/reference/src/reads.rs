@@ -9,10 +9,13 @@ use thresh_dna::base_of;
 use thresh_reads::{
     Batch, BatchBuilder, Glued, InputError, JointSample, PackedRead, ReadFiles, Summary, is_regular_file,
 };
+use thresh_rules::Options;
 use thresh_rules::library::{GivenAs, ReadLengths, end_lengths};
-use thresh_rules::long_reads::LongReads;
 use thresh_rules::long_reads::placing::LONGEST_READ;
-use thresh_rules::{Options, hifi};
+use thresh_rules::roles::{Method, Part};
+use thresh_rules::warning::Warning;
+
+use crate::roles::part_of;
 
 /// The size of a batch. It is one thread's task, and the thread holds all of its k-mers at once.
 const BATCH_BASES: usize = 1 << 20;
@@ -27,8 +30,10 @@ pub struct Reads {
     pub(crate) long: Vec<Vec<u8>>,
     /// The same reads, whole and packed.
     pub(crate) long_batches: Vec<Batch>,
-    /// Whether some were given as long reads, and there are no short ones.
-    are_all_long: bool,
+    /// It is known once the lanes have their roles.
+    pub(crate) method: Option<Method>,
+    /// They name the lanes that are not used.
+    pub warnings: Vec<Warning>,
     /// What orders the contigs into chromosomes.
     pub evidence: Given,
 }
@@ -82,27 +87,38 @@ impl Reads {
         Ok(batches)
     }
 
-    /// Takes the batches of each lane. `given_as` is asked about each lane by its number.
-    pub fn from_lanes(batches: Vec<Vec<Batch>>, options: &Options, given_as: impl Fn(usize) -> GivenAs) -> Self {
+    /// Takes the batches of each lane, and gives it its role. `lane` is asked what each was given as and is called, by its number.
+    /// BAM and CRAM give pairs whatever the options say.
+    pub fn from_lanes(batches: Vec<Vec<Batch>>, options: &Options, lane: impl Fn(usize) -> (GivenAs, String)) -> Self {
+        let unpair =
+            |all: Vec<Batch>| if options.single { all.into_iter().map(Batch::unpaired).collect() } else { all };
+        let batches = Vec::from_iter(batches.into_iter().map(unpair));
+        let roles = crate::roles::decide(&batches, options, |number| lane(number).0);
         let (mut ordinary, mut libraries, mut long) = (Vec::new(), Vec::new(), Vec::new());
         let mut evidence = Given::default();
         for (lane, batches) in batches.into_iter().enumerate() {
-            match given_as(lane) {
-                GivenAs::Ordinary => ordinary.extend(batches),
+            long.extend(part_of(&batches, Part::Long, &roles, lane));
+            match roles.lanes[lane] {
+                GivenAs::Ordinary => ordinary.extend(part_of(&batches, Part::Short, &roles, lane)),
                 GivenAs::MatePairs => libraries.push(Self::from_batches(batches)),
-                GivenAs::LongReads => long.extend(batches),
+                GivenAs::LongReads => {}
                 GivenAs::HiC => evidence.libraries.push(batches),
             }
         }
         let mut reads = Self::from_batches(ordinary);
         libraries.into_iter().for_each(|library| reads.add_mate_pairs(library));
-        let Summary { pairs, bases, .. } = reads.summary;
-        let are_all_long = hifi::applies(options, pairs, bases, reads.summary.long_stretches());
-        if (reads.summary.reads == 0 || are_all_long) && !long.is_empty() {
-            return Self { are_all_long: true, evidence, ..Self::from_batches([reads.batches, long].concat()) };
+        match roles.method {
+            Method::Kmers => reads.add_long_reads(long.iter().flat_map(Batch::reads)),
+            Method::Overlaps => reads.long_batches = long,
         }
-        reads.add_long_reads(long.iter().flat_map(Batch::reads));
-        Self { evidence, ..reads }
+        Self { evidence, method: Some(roles.method), warnings: roles.warnings(|number| lane(number).1), ..reads }
+    }
+
+    /// Does that for reads that were not given by lanes. All of one kind are taken as one lane.
+    pub(crate) fn with_roles(&self, options: &Options) -> Self {
+        let mut lanes = vec![(GivenAs::Ordinary, self.ordinary()), (GivenAs::LongReads, &self.long_batches)];
+        lanes.extend(self.mate_libraries().map(|it| (GivenAs::MatePairs, it)));
+        Self::from_lanes(lanes.iter().map(|it| it.1.to_vec()).collect(), options, |it| (lanes[it].0, String::new()))
     }
 
     /// Takes reads that are already packed. Batches of pairs and of single reads may be mixed.
@@ -115,28 +131,18 @@ impl Reads {
             summary,
             long: Vec::new(),
             long_batches: Vec::new(),
-            are_all_long: false,
+            method: None,
+            warnings: Vec::new(),
             evidence: Given::default(),
         }
     }
 
-    /// The same reads as a job with these options takes them. BAM and CRAM give pairs whatever the options say.
+    /// The same reads, unless a job with these options would refuse them.
     pub fn checked(self, options: &Options) -> Result<Self, Glued> {
-        let mut reads = if options.single {
-            Self {
-                long: self.long,
-                long_batches: self.long_batches,
-                ..Self::from_batches(self.batches.into_iter().map(Batch::unpaired).collect())
-            }
-        } else {
-            self
-        };
-        if !reads.are_all_long {
-            reads.take_out_long_reads();
-        }
-        let (mut joints, bases) = (JointSample::default(), reads.summary.bases);
-        reads.batches.iter().filter(|_| options.trim).for_each(|batch| joints.add(batch, bases));
-        joints.glued(bases).map_or(Ok(reads), Err)
+        let (mut joints, bases) = (JointSample::default(), self.summary.bases);
+        let are_checked = options.trim && self.method != Some(Method::Overlaps);
+        self.batches.iter().filter(|_| are_checked).for_each(|batch| joints.add(batch, bases));
+        joints.glued(bases).map_or(Ok(self), Err)
     }
 
     /// Adds long reads, given as letters.
@@ -144,27 +150,6 @@ impl Reads {
         let bases = |letters: &[u8]| letters.iter().map(|&letter| base_of(letter).unwrap_or(0)).collect();
         let reads = reads.into_iter().inspect(|read| self.long.extend(read.chunks(LONGEST_READ).map(bases)));
         self.long_batches.extend(Self::from_letters(reads).batches);
-    }
-
-    fn take_out_long_reads(&mut self) {
-        let Summary { reads, pairs, .. } = self.summary;
-        let rule = LongReads::among(pairs, reads - 2 * pairs, self.summary.long_stretches().0);
-        let mut candidates = [0; 2];
-        for batch in self.ordinary() {
-            let Some(least) = rule.least_len(GivenAs::Ordinary, batch.is_paired()) else { continue };
-            for read in batch.packed_reads().filter(|read| read.len() >= least) {
-                candidates = [candidates[0] + 1, candidates[1] + read.len() as u64];
-            }
-        }
-        let rule = LongReads::of_candidates(candidates, reads - 2 * pairs);
-        for number in 0..self.ordinary().len() {
-            let batch = self.batches[number].clone();
-            if let Some(least) = rule.least_len(GivenAs::Ordinary, batch.is_paired()) {
-                self.add_long_reads(batch.reads().filter(|read| read.len() >= least));
-                self.batches[number] = batch.shorter_than(least);
-            }
-        }
-        self.summary = Self::from_batches(self.batches.clone()).summary;
     }
 
     /// Adds some pairs as one library of mate pairs.

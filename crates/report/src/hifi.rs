@@ -35,7 +35,7 @@ pub struct HifiUse {
     pub contigs_with_two_telomeres: u64,
     /// Whether the other haplotype, which is in the alternates, could as well be a subgenome.
     pub doubtful_ploidy: bool,
-    /// The bases of any short reads. They were not used, since the long ones give better contigs alone.
+    /// The bases of any short reads. They gave only alternates, since the long ones give better contigs alone.
     pub unused_short_bases: u64,
 }
 
@@ -74,8 +74,8 @@ impl HifiUse {
     pub(crate) fn describe_short_reads(&self) -> Option<String> {
         (self.unused_short_bases > 0).then(|| {
             format!(
-                "short reads: their {} were not used, since long reads of this depth give longer contigs alone; with -k, \
-                 the short reads are assembled and the long ones join their contigs",
+                "short reads: their {} were not used, since long reads of this depth give longer contigs alone, but what only \
+                 they have is in alternates.fa; with -k, the short reads are assembled and the long ones join their contigs",
                 text::bases(self.unused_short_bases as f64)
             )
         })

@@ -109,6 +109,7 @@ pub mod pairs;
 mod peak;
 pub mod piles;
 mod rescue;
+pub mod roles;
 mod sample;
 pub mod second_genome;
 mod series;

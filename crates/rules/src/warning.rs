@@ -34,7 +34,9 @@ pub enum Code {
     UnusedPairs,
     /// The mates of many ordinary pairs lie far apart.
     DistantMates,
-    /// Long reads made no join.
+    /// Index reads or UMIs were left out.
+    UnusedReads,
+    /// Long reads made no join, or were left out as too noisy.
     UnusedLongReads,
     /// A library that was given as Hi-C could not be used.
     #[serde(rename = "unused-hic")]

@@ -1,7 +1,7 @@
 //! Everything that a stage is given besides its input.
 
-pub(crate) mod hifi_choice;
 pub(crate) mod roles;
+mod survey;
 
 use std::fmt::Debug;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -1,161 +1,99 @@
 //! Gives each stage the reads of its roles.
 //!
-//! A lane's *role* is what it was [given as](GivenAs). Only the reads of some roles are [counted](GivenAs::is_counted). All others
-//! are *withheld*: in [`Context::reads`] their batches are empty, so that trimming, counting and the pairs need not know of them.
+//! [`Roles::decide`] says what each lane is used for. The stages see one [`Part`] of the reads. All others are *withheld*: in
+//! [`Context::reads`] their batches are empty, so that trimming, counting and the pairs need not know of them.
 //! A stage asks for the reads of any role with [`Context::reads_of`].
 
-use std::collections::BTreeMap;
 use std::io;
 
 use thresh_exchange::Result;
 use thresh_reads::{Batch, Summary};
+use thresh_rules::Options;
 use thresh_rules::library::GivenAs;
-use thresh_rules::long_reads::LongReads;
-use thresh_rules::{Options, hifi};
+use thresh_rules::roles::{Method, Part, Roles, Totals};
+use thresh_rules::warning::Warning;
 
 use super::Context;
-use super::hifi_choice::are_better_alone;
+use super::survey::{Divided, OfTeam};
 use crate::checkpoint::digest;
 use crate::reads::{BatchStore, Lane, Reads};
 
-/// The totals of some reads, by the number of their lane.
-type LaneTotals = BTreeMap<usize, Summary>;
-
-/// The reads of a job, divided into those that are counted and those that are withheld.
+/// The reads of a job, divided into those that the stages see and those that are withheld.
+#[derive(Clone)]
 pub struct SplitReads<'a> {
     given: &'a Context<'a>,
-    /// Says which reads of the ordinary lanes have the role of long reads.
-    rule: LongReads,
-    /// Those of the stages before the long reads.
+    roles: Roles,
+    divided: Divided,
+    /// The part that the stages see.
+    shown: Part,
+    /// Their options.
     options: Options,
+    /// The lanes as they see them.
     lanes: Vec<Lane>,
-    /// It has the lanes of which any reads are withheld.
-    withheld: LaneTotals,
-    counted: Summary,
-    /// The totals of the short reads, if the long ones take their place.
-    unused: Option<Summary>,
 }
 
 impl<'a> SplitReads<'a> {
-    /// Divides the reads of `given`. The whole team must call this. It takes no step in a job whose reads are all counted.
+    /// Divides the reads of `given`, and shows the short ones if there are any. The whole team must call this. It takes no step in a job
+    /// of only short reads.
     pub fn new(given: &'a Context<'a>) -> Result<Self> {
-        let (lanes, counted) = (given.reads.lanes.to_vec(), given.reads.summary.clone());
-        let (rule, options) = (LongReads::AS_GIVEN, given.options.clone());
-        let mut reads = Self { given, rule, options, lanes, withheld: LaneTotals::new(), counted, unused: None };
-        if !given.options.unitigs {
-            reads.withhold(|role| !role.is_counted())?;
-            reads.withhold_long_among_ordinary()?;
-        }
-        // Long reads alone are assembled together, however they were given.
-        let Summary { pairs, bases, .. } = reads.counted;
-        let are_all_long = hifi::applies(given.options, pairs, bases, reads.counted.long_stretches());
-        if reads.counted.reads == 0 || are_all_long || reads.lanes_of(GivenAs::LongReads).is_empty() {
-            for lane in reads.lanes_of(GivenAs::LongReads) {
-                reads.withheld.remove(&lane).inspect(|own| reads.counted.merge(own));
-            }
-            let long = reads.lanes.iter_mut().filter(|it| it.given_as == GivenAs::LongReads);
-            long.for_each(|it| it.given_as = GivenAs::Ordinary);
-            reads.rule = LongReads::AS_GIVEN;
-        } else {
-            reads.options = given.options.before_long_reads();
-        }
-        Ok(reads)
+        let lanes = Vec::from_iter(given.reads.lanes.iter().map(|lane| (lane.given_as, lane.totals)));
+        let survey = OfTeam::new(given);
+        let roles = survey.remembered(|| Roles::decide(given.options, &lanes, &survey))?;
+        let divided = survey.divide(&roles)?;
+        let has_long = divided.long.reads > 0;
+        let options = if has_long { given.options.before_long_reads() } else { given.options.clone() };
+        let with_role = |(lane, &given_as): (&Lane, _)| Lane { given_as, ..lane.clone() };
+        let lanes = given.reads.lanes.iter().zip(&roles.lanes).map(with_role).collect();
+        let short = Self { given, roles, divided, shown: Part::Short, options, lanes };
+        Ok(short.for_overlaps().filter(|_| short.divided.short.reads == 0).unwrap_or(short))
     }
 
-    /// The same reads with the long ones in the place of the short ones, if those give better contigs alone. The whole team must call
-    /// this. It takes no step unless the reads are long enough for that.
-    pub fn long_reads_instead(&self) -> Result<Option<Self>> {
-        let (long, mut withheld, mut counted) =
-            (self.lanes_of(GivenAs::LongReads), self.withheld.clone(), Summary::default());
-        long.iter().flat_map(|lane| withheld.remove(lane)).for_each(|own| counted.merge(&own));
-        let options = self.given.options.clone();
-        counted.pairs = 0;
-        if !hifi::applies(&options, 0, counted.bases, counted.long_stretches()) || !are_better_alone(&self.context())? {
-            return Ok(None);
-        }
-        // No stage of such a job asks for mate pairs, so that role keeps the lanes of short reads out of sight.
-        let mut lanes = self.lanes.clone();
-        for (number, lane) in lanes.iter_mut().enumerate().filter(|it| !withheld.contains_key(&it.0)) {
-            lane.given_as = if long.contains(&number) { GivenAs::Ordinary } else { GivenAs::MatePairs };
-        }
-        Ok(Some(Self { options, lanes, withheld, counted, unused: Some(self.counted.clone()), ..*self }))
+    /// The same with the long reads shown, if those are assembled by their overlaps.
+    pub fn for_overlaps(&self) -> Option<Self> {
+        let long = || Self { shown: Part::Long, options: self.given.options.clone(), ..self.clone() };
+        (self.roles.method == Method::Overlaps).then(long)
     }
 
-    /// The bases of the short reads whose place the long ones have taken.
-    pub(crate) fn unused_bases(&self) -> u64 {
-        self.unused.as_ref().map_or(0, |it| it.bases)
+    pub(crate) fn shows_long_reads(&self) -> bool {
+        self.shown == Part::Long
     }
 
-    /// The context in which stages see only the reads that are counted.
+    /// The bases of the short reads.
+    pub(crate) fn short_bases(&self) -> u64 {
+        self.divided.short.bases
+    }
+
+    /// They name the lanes that are not used.
+    pub fn warnings(&self) -> Vec<Warning> {
+        self.roles.warnings(|lane| self.lanes[lane].name.clone())
+    }
+
+    /// The context in which stages see only the reads that are shown.
     pub fn context(&self) -> Context<'_> {
         let reads = Reads { lanes: &self.lanes, ..self.given.reads.clone() };
         let all = Context { reads, withheld: None, node: self.given.node.clone(), ..*self.given };
-        if self.withheld.is_empty() && self.unused.is_none() {
+        let summary: &Summary = if self.shows_long_reads() { &self.divided.long } else { &self.divided.short };
+        if !self.shows_long_reads() && summary == all.reads.summary {
             return all;
         }
-        // The stages see neither of these, and yet what they save depends on both.
-        let roles = Vec::from_iter(self.withheld.keys().map(|&lane| (lane, self.lanes[lane].given_as)));
-        let digest = digest(&(all.reads.digest, roles, all.options.min_contig_len, self.unused.is_some()));
-        let reads = Reads { digest, summary: &self.counted, store: self, ..all.reads };
+        // The stages see none of these, and yet what they save depends on all.
+        let digest = digest(&(all.reads.digest, &self.roles, all.options.min_contig_len, self.shows_long_reads()));
+        let reads = Reads { digest, summary, store: self, ..all.reads };
         Context { reads, withheld: Some(self), options: &self.options, ..all }
     }
 
-    fn withhold_long_among_ordinary(&mut self) -> Result<()> {
-        let (before, is_ordinary) = ((self.withheld.clone(), self.counted.clone()), |role| role == GivenAs::Ordinary);
-        let Summary { reads, pairs, bases, .. } = self.counted;
-        self.rule = LongReads::among(pairs, reads - 2 * pairs, self.counted.long_stretches().0);
-        self.withhold(is_ordinary)?;
-        let candidates = [reads - self.counted.reads, bases - self.counted.bases];
-        (self.rule, (self.withheld, self.counted)) = (LongReads::of_candidates(candidates, reads - 2 * pairs), before);
-        self.withhold(is_ordinary)
-    }
-
-    /// Moves what is withheld of the lanes of some roles from the totals of the counted reads to their own.
-    fn withhold(&mut self, is_wanted: impl Fn(GivenAs) -> bool) -> Result<()> {
-        let reads = &self.given.reads;
-        let has_any = |role| is_wanted(role) && self.least_withheld(role, false).is_some();
-        if !self.lanes.iter().any(|lane| has_any(lane.given_as)) {
-            return Ok(());
+    /// The totals of the reads of a role that is not counted, in one lane.
+    fn totals_of(&self, role: GivenAs, lane: usize) -> Totals {
+        match role {
+            GivenAs::LongReads => self.divided.long_lanes[lane],
+            _ if self.lanes[lane].given_as == role => self.lanes[lane].totals,
+            _ => Totals::default(),
         }
-        let visit = |totals: &mut LaneTotals, number, batch: &Batch| {
-            if let Some(least) = self.least_in(number, batch) {
-                let own = totals.entry(reads.lane_of(number)).or_default();
-                own.merge(&batch.summary());
-                own.subtract(&batch.shorter_than(least).summary());
-            }
-            Ok(())
-        };
-        let merge = |mut all: LaneTotals, more: LaneTotals| {
-            more.iter().filter(|it| it.1.reads > 0).for_each(|(&lane, own)| all.entry(lane).or_default().merge(own));
-            all
-        };
-        let own = self.given.scan_reads(|number| has_any(self.role_of(number)), LaneTotals::new, visit)?;
-        let found = self.given.team.all_reduce(own.into_iter().fold(LaneTotals::new(), merge), merge)?;
-        found.values().for_each(|summary| self.counted.subtract(summary));
-        self.withheld.extend(found);
-        Ok(())
     }
 
-    /// The role of the lane that has the batch with this number.
-    fn role_of(&self, number: usize) -> GivenAs {
-        self.lanes[self.given.reads.lane_of(number)].given_as
-    }
-
-    /// The least length from which the single or paired reads in a lane of this role are withheld, if any are.
-    fn least_withheld(&self, role: GivenAs, are_paired: bool) -> Option<usize> {
-        if role.is_counted() { self.rule.least_len(role, are_paired) } else { Some(0) }
-    }
-
-    /// The same for the batch with this number.
-    fn least_in(&self, number: usize, batch: &Batch) -> Option<usize> {
-        self.least_withheld(self.role_of(number), batch.is_paired())
-    }
-
-    /// The lanes of which reads of this role are withheld, in the order in which they were given.
+    /// The lanes that have reads of such a role, in the order in which they were given.
     fn lanes_of(&self, role: GivenAs) -> Vec<usize> {
-        let of_withheld = |given_as: GivenAs| if given_as.is_counted() { GivenAs::LongReads } else { given_as };
-        let lanes = self.withheld.keys().copied().filter(|&lane| of_withheld(self.lanes[lane].given_as) == role);
-        let mut lanes = Vec::from_iter(lanes);
+        let mut lanes = Vec::from_iter((0..self.lanes.len()).filter(|&lane| self.totals_of(role, lane).reads > 0));
         lanes.sort_by_key(|&lane| self.lanes[lane].place);
         lanes
     }
@@ -163,21 +101,11 @@ impl<'a> SplitReads<'a> {
 
 impl BatchStore for SplitReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
-        let nothing = || Batch::from_reads([b""; 0], false);
-        if self.unused.is_some() && self.role_of(number) == GivenAs::Ordinary {
-            let (batch, given_as) = (
-                self.given.reads.store.get(number)?,
-                self.given.reads.lanes[self.given.reads.lane_of(number)].given_as,
-            );
-            return Ok(match self.rule.least_len(given_as, batch.is_paired()) {
-                Some(0) if !batch.is_paired() => batch,
-                least => least.map_or_else(nothing, |least| batch.with_lengths(least..)),
-            });
-        } else if self.unused.is_some() || !self.role_of(number).is_counted() {
-            return Ok(nothing());
+        let lane = self.given.reads.lane_of(number);
+        if !self.roles.has(self.shown, lane) {
+            return Ok(Batch::from_reads([b""; 0], false));
         }
-        let batch = self.given.reads.store.get(number)?;
-        Ok(self.least_in(number, &batch).map(|least| batch.shorter_than(least)).unwrap_or(batch))
+        Ok(self.given.reads.store.get(number)?.part(self.shown, &self.roles, lane))
     }
 }
 
@@ -189,16 +117,18 @@ pub struct RoleReads<'a> {
     pub source: &'a Context<'a>,
     /// It is given if they are withheld.
     split: Option<&'a SplitReads<'a>>,
+    role: GivenAs,
 }
 
 impl Context<'_> {
     /// The reads of one role. This takes no step.
     pub fn reads_of(&self, role: GivenAs) -> RoleReads<'_> {
-        match self.withheld {
-            _ if role.is_counted() => RoleReads { lanes: self.reads.lanes_given_as(role), source: self, split: None },
-            Some(split) => RoleReads { lanes: split.lanes_of(role), source: split.given, split: Some(split) },
-            None => RoleReads { lanes: Vec::new(), source: self, split: None },
-        }
+        let (lanes, source, split) = match self.withheld {
+            _ if role.is_counted() => (self.reads.lanes_given_as(role), self, None),
+            Some(split) => (split.lanes_of(role), split.given, Some(split)),
+            None => (Vec::new(), self, None),
+        };
+        RoleReads { lanes, source, split, role }
     }
 
     /// Whether any lane of the job was given as Hi-C.
@@ -215,8 +145,8 @@ impl RoleReads<'_> {
 
     /// The number of the reads in one of the lanes, and that of their bases.
     pub fn totals_of(&self, lane: usize) -> [u64; 2] {
-        match self.split {
-            Some(split) => [split.withheld[&lane].reads, split.withheld[&lane].bases],
+        match self.split.map(|split| split.totals_of(self.role, lane)) {
+            Some(totals) => [totals.reads, totals.bases],
             None => [self.source.reads.lengths[lane].reads(), self.source.reads.lengths[lane].bases()],
         }
     }
@@ -234,10 +164,12 @@ impl RoleReads<'_> {
     ) -> Result<Vec<S>> {
         let mut is_wanted = vec![false; self.source.reads.lanes.len()];
         self.lanes.iter().for_each(|&lane| is_wanted[lane] = true);
-        let visit = |state: &mut S, number, batch: &Batch| match self.split.map(|it| it.least_in(number, batch)) {
-            None | Some(Some(0)) => visit(state, number, batch),
-            Some(Some(least)) => visit(state, number, &batch.with_lengths(least..)),
-            Some(None) => Ok(()),
+        let visit = |state: &mut S, number, batch: &Batch| match self.split.filter(|_| self.role == GivenAs::LongReads)
+        {
+            Some(split) => {
+                visit(state, number, &batch.clone().part(Part::Long, &split.roles, self.source.reads.lane_of(number)))
+            }
+            None => visit(state, number, batch),
         };
         self.source.scan_reads(|number| is_wanted[self.source.reads.lane_of(number)], new_state, visit)
     }

@@ -198,7 +198,14 @@ mod tests {
 
     #[test]
     fn a_lane_whose_reads_are_hidden_is_not_used_for_the_trial() {
-        let lane = |batches| Lane { name: String::new(), files: vec![], place: 0, given_as: <_>::default(), batches };
+        let lane = |batches| Lane {
+            name: String::new(),
+            files: vec![],
+            place: 0,
+            given_as: <_>::default(),
+            totals: <_>::default(),
+            batches,
+        };
         let (lanes, mut lengths) = ([lane(0..2), lane(2..4)], [ReadLengths::default(); 2]);
         [0].into_iter().chain([1; 100]).for_each(|lane| lengths[lane].add_single(150));
         assert_eq!((are_full(&lanes, &lengths), are_full(&lanes, &[])), (vec![false, true], vec![true; 2]));

@@ -1,7 +1,7 @@
 //! The stages that assemble accurate long reads alone. [`thresh_rules::hifi`] describes them, and [`thresh_hifi`] carries them out.
 //!
 //! The reads are saved as tokens once they are cut, after each round of correction, and with their overlaps. That takes a seventh of the saved batches.
-//! On several hosts, the contigs are saved too if Hi-C is to order them.
+//! On several hosts, the contigs are saved too if short reads are to complete them, or Hi-C to order them.
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
@@ -50,8 +50,9 @@ pub fn assemble_hifi(context: &Context) -> Result<Result<Finished, TooNoisy>> {
         Ok(reads) => lay_out_and_spell(context, reads, spectrum).map(Ok),
         Err(reason) => Ok(Err(reason)),
     };
+    let has_more_to_do = context.has_hic() || context.withheld.is_some_and(|it| it.short_bases() > 0);
     let saved =
-        |key| SavedSequences { context, k: 0, key, are_always_saved: context.node.spans_hosts && context.has_hic() };
+        |key| SavedSequences { context, k: 0, key, are_always_saved: context.node.spans_hosts && has_more_to_do };
     let save = move |finished: &Result<Finished, TooNoisy>, key| {
         finished.iter().try_for_each(|it| saved(key).save(&it.sequences, || Ok((it.scale, &it.statistics))))?;
         // Placing Hi-C is one long step, in which the loss of any host would otherwise repeat the layout.
@@ -134,7 +135,7 @@ fn lay_out_and_spell(context: &Context, reads: Reads, spectrum: Spectrum) -> Res
     let Spelt { sequences, figures, ploidy } = thresh_hifi::spell(team, context.options, tiles, scan, context)?;
     let used =
         HifiUse::new([summary.given, summary.ids, summary.reads, graph_reads], &spectrum, &figures, ploidy.is_doubtful);
-    let used = HifiUse { unused_short_bases: context.withheld.map_or(0, |it| it.unused_bases()), ..used };
+    let used = HifiUse { unused_short_bases: context.withheld.map_or(0, |it| it.short_bases()), ..used };
     let mut statistics = Statistics { hifi: Some(used), libraries: vec![library(context)], ..Statistics::default() };
     statistics.tally.spectrum = spectrum;
     finish(team, sequences, (figures.scale(ploidy), statistics))
@@ -155,8 +156,8 @@ fn ensure_room_for_graph(context: &Context, reads: u64, bytes: u64) -> Result<()
     )))
 }
 
-fn library(Context { reads, .. }: &Context) -> Library {
-    let (lanes, summary) = (reads.lanes_given_as(GivenAs::Ordinary), reads.summary);
+fn library(context @ Context { reads, .. }: &Context) -> Library {
+    let (lanes, summary) = (context.reads_of(GivenAs::LongReads).lanes, reads.summary);
     Library {
         kind: Kind::Long,
         used_for: UsedFor::Contigs,

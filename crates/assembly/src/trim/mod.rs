@@ -53,7 +53,7 @@ impl<'a> TrimmedReads<'a> {
     pub fn new(given: &'a Context<'a>, cache: &'a TailCache) -> Result<Self> {
         let mut reads =
             Self { given, cache, digest: digest(&(given.reads.digest, "trim")), totals: None, lengths: Vec::new() };
-        if given.options.trim && crate::are_hifi(given) {
+        if given.options.trim && given.withheld.is_some_and(|it| it.shows_long_reads()) {
             return Ok(reads);
         } else if given.options.trim {
             let slot = Slot { checkpoints: given.checkpoints, key: reads.digest, role: Role::Replacement };

@@ -12,6 +12,7 @@ use thresh_graph::{Sequences, Text};
 use thresh_reads::{Batch, Summary};
 use thresh_rules::Options;
 use thresh_rules::library::GivenAs;
+use thresh_rules::roles::Totals;
 
 use crate::saves::{Save, Saves};
 
@@ -51,9 +52,17 @@ impl Job {
     pub fn with_lane(mut self, given_as: GivenAs, batches: Vec<Batch>) -> Self {
         let (place, first) = (self.lanes.len(), self.batches.len());
         batches.iter().for_each(|batch| self.summary.merge(&batch.summary()));
+        let totals = batches.iter().map(|it| it.summary().totals()).fold(Totals::default(), Totals::merge);
         self.batches.extend(batches);
         let name = place.to_string();
-        self.lanes.push(Lane { files: vec![name.clone()], name, place, given_as, batches: first..self.batches.len() });
+        self.lanes.push(Lane {
+            files: vec![name.clone()],
+            name,
+            place,
+            given_as,
+            totals,
+            batches: first..self.batches.len(),
+        });
         self
     }
 

@@ -127,7 +127,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
         Task::Matrix(panel) => return finish(&publisher, || tables::merge(&publisher, &reads, &untrimmed, panel)),
     }
     let split = SplitReads::new(&untrimmed)?;
-    let instead = split.long_reads_instead()?;
+    let instead = split.for_overlaps();
     let short = instead.as_ref().unwrap_or(&split).context();
     let reads = ingest::Reads { summary: short.reads.summary.clone(), ..reads.clone() };
     let trimmed = TrimmedReads::new(&short, &cache.tails)?;
@@ -142,10 +142,15 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
         serve_lookups(&node.query_index, member.view.epoch, &counted.as_ref().unwrap_or(&trimmed).context(), pooled)?;
     }
     finish(&publisher, || {
-        let assemble = || match thresh_assembly::are_hifi(&short) {
-            true => thresh_assembly::assemble_hifi(&short)?
-                .map_err(|reason| publisher.fail_without_result(reads.summary.reads, reason.to_string())),
-            false => thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs),
+        let (sample, tables) = (&pooled.sample, &pooled.tables);
+        let assemble = || {
+            let mut finished = match instead {
+                Some(_) => thresh_assembly::assemble_by_overlaps(&short, &split, &cache.tails, sample, tables)?
+                    .map_err(|reason| publisher.fail_without_result(reads.summary.reads, reason.to_string()))?,
+                None => thresh_assembly::assemble(&stages, sample, tables, &pooled.pairs)?,
+            };
+            finished.statistics.warnings.extend(split.warnings());
+            Ok(finished)
         };
         let order = |finished, key| {
             chromosomes::of_assembly(&publisher, &stages, (&finished, key), genomes.as_ref()).map(|it| (finished, it))

@@ -205,7 +205,7 @@ impl ContigList {
         Ok(if by_first_kmer.is_eq() { other.compare(sequence)? } else { by_first_kmer }.is_lt())
     }
 
-    fn add(&mut self, contig: Contig) {
+    pub(super) fn add(&mut self, contig: Contig) {
         self.checksum = self.checksum.wrapping_add(contig.checksum());
         self.sizes.kmers += (contig.sequence.len() + 1 - self.k) as u64;
         self.sizes.visited_kmers += contig.visits().map(|visit| (visit.len + 1 - self.k) as u64).sum::<u64>();

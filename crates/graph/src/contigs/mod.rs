@@ -97,6 +97,29 @@ impl Sequences {
         Self::order(team, k, lists, None, KmerChecksum::default())
     }
 
+    /// Adds, as alternates, the k-mers of another graph and of its kept unitigs that the sequences lack. [`Self::kmers`] is then that graph's.
+    pub fn complete(&mut self, team: &Team, graph: &UnitigGraph) -> Result<()> {
+        let k = graph.k();
+        assert_eq!(k, self.contigs.k, "the graph has the k of the sequences");
+        let list = |sorted: &Contigs, listed: for<'a> fn(Contig<'a>) -> Contig<'a>| {
+            team.map(Vec::from_iter(0..sorted.chunks()), |chunk| {
+                let mut list = ContigList::new(k);
+                sorted.for_each(chunk, |_, contig| list.add(listed(contig)))?;
+                list.store(team)
+            })
+        };
+        // What the contigs visit is none of this graph's unitigs.
+        let contigs = list(&self.contigs, |it| Contig::bare(it.sequence, it.k, it.total_count))?;
+        let mut alternates = self.alternates.take().map_or(Ok(Vec::new()), |sorted| list(&sorted, |it| it))?;
+        let (found, _) = search::search(team, graph, &contigs, &mut alternates, false, || Ok(()))?;
+        drop(contigs);
+        let ([sorted], kmers) = order::sort(team, k, [KEY_BASES], [alternates], |_| Ok(Vec::new()), found, 0)?;
+        self.listed = self.listed.wrapping_add(sorted.listed);
+        self.accounted_for = self.accounted_for.wrapping_add(sorted.accounted_for);
+        (self.alternates, self.alternate_bases, self.kmers) = (Some(sorted.contigs), sorted.bases, kmers);
+        Ok(())
+    }
+
     /// Sorts the scaffolds in the lists of all nodes, and adds them to the checksums.
     pub fn add_scaffolds(&mut self, team: &Team, lists: Vec<StoredContigs>) -> Result<()> {
         let k = self.contigs.k;

@@ -1,4 +1,5 @@
-//! Decides whether the long reads beside short ones are assembled alone, or only join the short reads' contigs.
+//! The measures by which [long reads get their role](crate::roles): which lanes are noisy, and whether those beside short reads are
+//! assembled alone or only join the short reads' contigs.
 //!
 //! They are assembled alone if a sample of their seeds shows that they are accurate and deep enough, and if they have nearly all
 //! that the short reads have, so that they are of the same variety and of all of it. That is tried on *probes*, which are stretches of
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::{Spectrum, mix, reverse_complement_word};
 
 use super::seeds::{GREATEST_COUNT, peak, seeds};
+use super::survey::LEAST_SOLID_PERCENT;
 use super::{Bases, Cutter, ROUNDS, shared_per_mille};
 
 /// The seeds of one haplotype must have this count, which takes about 12x of HiFi. With less, it has too many wrong bases.
@@ -17,6 +19,8 @@ const LEAST_DEPTH: u32 = 10;
 const LEAST_SHARED_PER_MILLE: u64 = 500;
 /// The sample has the seeds of so many bases, which are about 100,000.
 const SAMPLED_BASES: u64 = 25_000_000;
+/// Lanes with fewer of them than this are judged together.
+const FEWEST_TO_JUDGE: u64 = 50;
 /// About so many short reads give a probe.
 const PROBES: u64 = 4000;
 /// The long reads may lack so many of a thousand, for their errors and adapters.
@@ -42,6 +46,25 @@ pub fn sampled_seeds(read: Bases, all_bases: u64, cutter: &mut Cutter) -> impl I
     let of_read = keys.iter().map(|&key| mix(key)).fold(0, u64::wrapping_add);
     let is_sampled = move |key: &u64| (key >> 1).is_multiple_of(all_bases.div_ceil(SAMPLED_BASES));
     keys.into_iter().filter(is_sampled).map(move |key| [key, of_read])
+}
+
+/// The lanes whose reads are [too noisy](super::TooNoisy) by themselves, if others are not. It takes all occurrences of the sampled
+/// seeds, each with the number of its lane among so many. A seed may be shared with any lane, so a small lane needs no depth of its own.
+pub fn noisy_lanes(all: &mut [(Occurrence, usize)], lanes: usize) -> Vec<usize> {
+    let mut counts = vec![[0; 2]; lanes];
+    all.sort_unstable();
+    for same in all.chunk_by(|a, b| a.0[0] == b.0[0]) {
+        let is_shared = same.chunk_by(|a, b| a.0 == b.0).count() >= 3;
+        same.chunk_by(|a, b| a == b).for_each(|copies| counts[copies[0].1][usize::from(is_shared)] += 1);
+    }
+    let is_small = |own: &[u64; 2]| own[0] + own[1] < FEWEST_TO_JUDGE;
+    let of_small = counts.iter().filter(|it| is_small(it)).fold([0; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
+    let is_noisy = |&lane: &usize| {
+        let own @ [lone, shared] = if is_small(&counts[lane]) { of_small } else { counts[lane] };
+        !is_small(&own) && 100 * shared < LEAST_SOLID_PERCENT * (lone + shared)
+    };
+    let (noisy, others): (Vec<_>, Vec<_>) = (0..lanes).filter(|&it| counts[it] != [0; 2]).partition(is_noisy);
+    if others.iter().map(|&it| counts[it][1]).sum::<u64>() < FEWEST_TO_JUDGE { Vec::new() } else { noisy }
 }
 
 /// Whether the long reads are accurate and deep enough, given all occurrences of the sampled seeds. Copies of a read count once, as

@@ -43,7 +43,7 @@ pub use self::bases::Bases;
 pub use self::compare::{Match, matches};
 pub use self::figures::{END_BASES, Figures, begins_with_telomere};
 pub use self::seeds::Depth;
-pub use self::survey::{HEADER_K, NO_CONTIGS, TooNoisy, applies, is_alternate, shared_per_mille, total_count};
+pub use self::survey::{HEADER_K, NO_CONTIGS, TooNoisy, is_alternate, shared_per_mille, total_count};
 pub use self::tokens::{Cut, Cutter, Token, flipped, span};
 
 /// The rounds of correction. Short seeds survive the errors of uncorrected reads, and long ones tell more repeats apart.

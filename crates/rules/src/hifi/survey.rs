@@ -1,4 +1,4 @@
-//! Which jobs are assembled by tokens, which of those are refused, and how their depths are written.
+//! Which reads are too noisy to be assembled by tokens, and how the depths of contigs are written.
 
 use std::fmt;
 
@@ -12,17 +12,15 @@ pub const HEADER_K: usize = 31;
 /// Why reads that are not too noisy have given no contig.
 pub const NO_CONTIGS: &str =
     "the long reads gave no contig: no three of them overlap, or all contigs are shorter than --min-contig-len";
-/// The least mean length of the long reads.
-const LEAST_MEAN_LENGTH: u64 = 2000;
 /// The least share of the first round's seeds that must have been seen three times or more, in percent. HiFi reads have about 75,
-/// and those with 1% of errors about 12.
-const LEAST_SOLID_PERCENT: u64 = 20;
+/// those with 0.5% of errors about 32, and those with 1% about 12.
+pub(super) const LEAST_SOLID_PERCENT: u64 = 30;
 
-/// Whether the reads are assembled by these rules, given the number of their pairs and bases, and the number and the bases of their
-/// runs of over 512 letters of ACGT. An option that speaks of k-mers asks for those.
-pub fn applies(options: &Options, pairs: u64, bases: u64, (long_runs, long_bases): (u64, u64)) -> bool {
-    let asks_for_kmers = options.unitigs || !options.ks.is_empty() || options.min_count.is_some();
-    !asks_for_kmers && pairs == 0 && 4 * long_bases > 3 * bases && long_bases >= LEAST_MEAN_LENGTH * long_runs
+impl Options {
+    /// The options of the graph of any short reads beside those that are assembled by tokens. Its k-mers that the contigs lack become alternates.
+    pub fn beside_overlaps(&self) -> Self {
+        Self { ks: vec![HEADER_K], min_contig_len: Self::DEFAULT.min_contig_len, ..self.clone() }
+    }
 }
 
 /// The share of the occurrences of seeds that are of those seen three times or more.

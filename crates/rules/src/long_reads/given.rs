@@ -1,11 +1,13 @@
 //! Says which of a job's reads are its long reads.
 
+use serde::{Deserialize, Serialize};
+
 use crate::library::GivenAs;
 use crate::pairs::LONGEST_INSERT;
 
 /// The long reads are those that were [given as such](GivenAs::LongReads), and the long ones among the single reads of a job
 /// that also has pairs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LongReads {
     /// The least length of an ordinary single read that is one, if any are.
     least_ordinary: Option<usize>,

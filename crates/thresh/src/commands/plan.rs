@@ -3,6 +3,7 @@
 //! It samples the start of each file, guesses the coverage if it can, and applies the same model of memory that the
 //! nodes use. Without files it takes a size and a coverage.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 
@@ -14,6 +15,8 @@ use thresh_dna::Stretches;
 use thresh_exchange::{Grid, Routing};
 use thresh_reads::Lane;
 use thresh_rules::Options;
+use thresh_rules::library::GivenAs;
+use thresh_rules::roles::Method;
 use thresh_table::Sample;
 
 use crate::args::lanes::distinct_paths;
@@ -25,6 +28,7 @@ use crate::process::memory::longest_window_bytes;
 use crate::sizing::demand::{CPU_FOR_ORDERING, Genome, TRAFFIC_FOR_ORDERING};
 use crate::sizing::input_size::{InputSize, likely_letters};
 use crate::sizing::resources::{default_nodes, least_memory};
+use crate::sizing::roles::Foreseen;
 
 /// With fewer nodes than this, the loss of one node pauses the job.
 const FEWEST_NODES: usize = 3;
@@ -168,41 +172,47 @@ pub fn run(args: &Args) -> Result<()> {
     let (mut paths, options) = (args.assembly.paths()?, args.options()?);
     let hic = distinct_paths(args.assembly.evidence.hic.iter().flatten().map(PathBuf::as_path))?;
     paths.retain(|path| !hic.contains(path));
-    let (sizes, mut genome) = if let Some((coverage, size)) = args.coverage.zip(options.genome_size) {
+    let (sizes, mut genome, roles) = if let Some((coverage, size)) = args.coverage.zip(options.genome_size) {
         ensure!(paths.is_empty(), "--coverage is for a plan without reads; leave out one or the other");
         let bases = coverage * size as f64;
         ensure!(bases <= MOST_BASES, "{bases:.0e} bases are too many; check --genome-size and --coverage");
         let (files, length) = if args.hifi { (1, USUAL_HIFI_LENGTH) } else { (2, USUAL_READ_LENGTH) };
-        let sizes = (0..files).map(|_| InputSize::of_random_reads(bases as u64 / length / files, length)).collect();
-        let mut genome = Genome::with_coverage(coverage, &options, !options.single);
-        genome.has_hifi_alone = args.hifi;
-        (sizes, genome)
+        let sizes: Vec<_> =
+            (0..files).map(|_| InputSize::of_random_reads(bases as u64 / length / files, length)).collect();
+        let roles = Foreseen::of(&sizes, &options, |_| (GivenAs::Ordinary, !args.hifi));
+        (sizes, Genome::with_coverage(coverage, &options, !options.single), roles)
     } else {
         inputs::ensure_any(&paths).map_err(|error| anyhow!("{error}, or give --genome-size and --coverage"))?;
         let sizes: Vec<_> = paths.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
-        let counted = counted(args, &sizes);
-        let are_pairs = args.assembly.lanes(|_| true)?.iter().any(|lane| !matches!(lane, Lane::Single(_)));
-        let genome = Genome::of(&paths[..counted.len()], counted, &options, are_pairs)?;
-        (sizes, genome)
+        let lanes = args.assembly.lanes(|_| true)?;
+        let paired = BTreeSet::from_iter(lanes.iter().filter(|it| it.has_pairs()).flat_map(Lane::files));
+        let first_long = paths.len() - args.assembly.paths_of_long_reads();
+        let given_as = |file| if file < first_long { GivenAs::Ordinary } else { GivenAs::LongReads };
+        let roles = Foreseen::of(&sizes, &options, |file| (given_as(file), paired.contains(&paths[file])));
+        let files = Vec::from_iter(roles.of_contigs().iter().map(|&file| (&paths[file], &sizes[file])));
+        let genome = Genome::of(&files, &options, files.iter().any(|it| paired.contains(it.0)))?;
+        (sizes, genome, roles)
     };
     genome.heterozygosity = args.heterozygosity.unwrap_or(genome.heterozygosity);
-    let plan = Plan::new(args, &sizes, genome, Ordering::of(args, &hic)?)?;
+    genome.has_hifi_alone = roles.method == Some(Method::Overlaps);
+    let plan = Plan::new(args, &sizes, (genome, &roles), Ordering::of(args, &hic)?)?;
     let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.describe() };
     Ok(stdout().write_all(format!("{text}\n").as_bytes())?)
 }
 
-/// The inputs whose k-mers are counted. Long reads are among them only if there are no others.
-fn counted<'a>(args: &Args, sizes: &'a [InputSize]) -> &'a [InputSize] {
-    Some(&sizes[..sizes.len() - args.assembly.paths_of_long_reads()]).filter(|it| !it.is_empty()).unwrap_or(sizes)
-}
-
-/// Those of a sample of the reads.
-fn read_lengths(args: &Args, sizes: &[InputSize]) -> Vec<u64> {
-    if args.hifi {
-        return (USUAL_HIFI_LENGTH - USUAL_HIFI_SPREAD..=USUAL_HIFI_LENGTH + USUAL_HIFI_SPREAD).step_by(100).collect();
-    }
-    let sampled = sizes.iter().step_by(sizes.len().div_ceil(SAMPLED_FILES));
-    sampled.flat_map(|it| it.sample().packed_reads()).map(|read| read.len() as u64).collect()
+/// What one node must hold of the graph of the long reads, if they may be assembled by their overlaps.
+fn graph_bytes(args: &Args, sizes: &[InputSize], genome: Genome, roles: &Foreseen) -> u64 {
+    let [short, long] = [&roles.short, &roles.long].map(|files| files.iter().map(|&it| sizes[it].bases()).sum());
+    let genome = match roles.method {
+        Some(method) => (method == Method::Overlaps).then_some(genome),
+        None => genome.by_long_reads(short, long),
+    };
+    let sampled = roles.long.iter().step_by(roles.long.len().div_ceil(SAMPLED_FILES).max(1));
+    let lengths = match args.hifi {
+        true => (USUAL_HIFI_LENGTH - USUAL_HIFI_SPREAD..=USUAL_HIFI_LENGTH + USUAL_HIFI_SPREAD).step_by(100).collect(),
+        false => sampled.flat_map(|&it| sizes[it].sample().packed_reads()).map(|read| read.len() as u64).collect(),
+    };
+    genome.map_or(0, |it| it.unspillable_bytes(long, lengths))
 }
 
 /// What Hi-C and a relative add to a job.
@@ -236,7 +246,7 @@ impl Ordering {
 }
 
 impl Plan {
-    fn new(args: &Args, sizes: &[InputSize], genome: Genome, ordering: Ordering) -> Result<Self> {
+    fn new(args: &Args, sizes: &[InputSize], (genome, roles): (Genome, &Foreseen), ordering: Ordering) -> Result<Self> {
         let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.options()?);
         let needs = match args.count {
             true => genome.needs_of_table(options.ks[0], options.min_count == Some(1)),
@@ -276,7 +286,7 @@ impl Plan {
         };
         let workload = |nodes| workload_with(nodes, threads);
         // A node checks its memory before it has read anything, and takes half of the text to be bases.
-        let graph_bytes = genome.unspillable_bytes(bases, read_lengths(args, sizes));
+        let graph_bytes = graph_bytes(args, sizes, genome, roles);
         let least_for = |workload| {
             let workload = Workload { bases: bases.max(text_bytes / 2), ..workload };
             let for_graph = workload.minimum_to_hold(graph_bytes);
@@ -317,7 +327,7 @@ impl Plan {
             (bases as f64 * share_sent * needs.traffic + ordering.sent_bytes as f64) * mean_hops(&workload(nodes));
         Ok(Self {
             bases,
-            counted_bases: counted(args, sizes).iter().map(InputSize::bases).sum(),
+            counted_bases: roles.of_contigs().iter().map(|&file| sizes[file].bases()).sum(),
             genome,
             sent_bytes: (to_owners as u64 + (copies(nodes) - 1) * packed) / nodes as u64,
             nodes,

@@ -22,9 +22,9 @@ pub fn run(args: &args::Reference) -> Result<()> {
     if !args.allow_overlaps {
         thresh_cluster::refuse_copies(&lanes, &batches).map_err(anyhow::Error::msg)?;
     }
-    let mut reads =
-        thresh_reference::Reads::from_lanes(batches, &options, |lane| args.assembly.given_as(lane, &lanes[lane]))
-            .checked(&options)?;
+    let given = |lane: usize| (args.assembly.given_as(lane, &lanes[lane]), lanes[lane].to_string());
+    let mut reads = thresh_reference::Reads::from_lanes(batches, &options, given).checked(&options)?;
+    reads.warnings.iter().for_each(|warning| tracing::warn!("{}", warning.sentence));
     let args::Evidence { hic, relative, contacts } = &args.assembly.evidence;
     reads.evidence.writes_contacts = *contacts;
     relative.iter().for_each(|path| thresh_files::heed_mode(path));

@@ -46,6 +46,8 @@ const CPU_FOR_UNITIGS: Rates = Rates(17.0, 60.0);
 const fn needs_of_hifi(results: f64) -> Needs {
     Needs { memory: 0.4, disk: 0.15, traffic: 2.3, cpu_nanoseconds: 32.0, passes: 2.0, results }
 }
+/// Beside short reads they need 12x, but the coverage is only estimated.
+const LEAST_COVERAGE_BESIDE_SHORT: f64 = 8.0;
 /// What a table needs for each base of the reads, and for each byte that is sorted.
 const MEMORY_FOR_TABLE: (f64, f64) = (0.55, 1.5);
 const CPU_FOR_TABLE: (f64, f64) = (9.0, 8.0);
@@ -121,36 +123,28 @@ pub struct Genome {
 
 impl Genome {
     /// Guesses it from the starts of the files, unless they are too large for that.
-    pub fn of(paths: &[PathBuf], sizes: &[InputSize], options: &Options, are_pairs: bool) -> Result<Self> {
-        let bases = sizes.iter().map(InputSize::bases).sum::<u64>().max(1) as f64;
+    pub fn of(files: &[(&PathBuf, &InputSize)], options: &Options, are_pairs: bool) -> Result<Self> {
+        let bases = files.iter().map(|it| it.1.bases()).sum::<u64>().max(1) as f64;
         let share = (MOST_PROFILED_BASES / bases).min(1.0);
-        let mut first = thresh_reads::Summary::default();
-        sizes.iter().for_each(|size| first.merge(&size.sample().summary()));
-        let has_hifi_alone =
-            thresh_rules::hifi::applies(options, are_pairs.into(), first.bases, first.long_stretches());
         let sample = LocalSample::new((share * bases) as u64);
         if share >= LEAST_PROFILED_SHARE {
-            let threads = rayon::current_num_threads().div_ceil(paths.len());
+            let threads = rayon::current_num_threads().div_ceil(files.len());
             let read =
-                |(path, size): (&PathBuf, &InputSize)| size.read_share(path, share, threads, |it| sample.add(it));
-            paths.par_iter().zip(sizes).try_for_each(read)?;
+                |(path, size): &(&PathBuf, &InputSize)| size.read_share(path, share, threads, |it| sample.add(it));
+            files.par_iter().try_for_each(read)?;
         }
         if let Some((size, heterozygosity, ks)) = sample.guess(options, are_pairs) {
             return Ok(Self {
                 coverage: bases / size,
                 heterozygosity,
                 is_assumed: false,
-                has_hifi_alone,
+                has_hifi_alone: false,
                 earlier_traffic: earlier_traffic(&ks),
             });
         }
         let assumed = USUAL_COVERAGE.min(LEAST_PROFILED_COVERAGE / share);
         let coverage = options.genome_size.map_or(assumed, |size| bases / size as f64);
-        Ok(Self {
-            is_assumed: options.genome_size.is_none(),
-            has_hifi_alone,
-            ..Self::with_coverage(coverage, options, are_pairs)
-        })
+        Ok(Self { is_assumed: options.genome_size.is_none(), ..Self::with_coverage(coverage, options, are_pairs) })
     }
 
     /// A genome of repeats, of which only the coverage is known.
@@ -201,11 +195,17 @@ impl Genome {
         }
     }
 
+    /// The same genome as long reads cover it, if they may be deep enough to take the place of the short ones. It takes the bases of both.
+    pub fn by_long_reads(self, short: u64, long: u64) -> Option<Self> {
+        let coverage = self.coverage * long as f64 / short.max(1) as f64;
+        (coverage >= LEAST_COVERAGE_BESIDE_SHORT).then_some(Self { coverage, ..self })
+    }
+
     /// What one node must hold of the graph of so many bases of reads, since it cannot be spilled. It has each read that no other
     /// contains, and so grows as the `lengths` of a sample of them get shorter or more even.
     pub fn unspillable_bytes(self, bases: u64, mut lengths: Vec<u64>) -> u64 {
         let (sampled, haplotypes) = (lengths.iter().sum::<u64>() as f64, 1.0 + f64::from(self.heterozygosity > 0.0002));
-        if !self.has_hifi_alone || sampled == 0.0 {
+        if sampled == 0.0 {
             return 0;
         }
         // A longer read contains one if it starts at any of so many places as it has more bases.

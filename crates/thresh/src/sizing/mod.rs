@@ -4,3 +4,4 @@ pub mod demand;
 pub mod input_size;
 pub mod pipe_memory;
 pub mod resources;
+pub mod roles;

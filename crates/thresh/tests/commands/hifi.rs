@@ -159,7 +159,7 @@ fn deep_reads_of_the_same_genome_take_the_place_of_short_ones() {
     sandbox.run("assemble -t 3 -o alone long.fq");
     for long in ["--long-reads long.fq", "long.fq"] {
         assert!(run(long));
-        sandbox.assert_same("out", "alone", long);
+        assert_eq!(sandbox.read("out/contigs.fa"), sandbox.read("alone/contigs.fa"), "{long}");
     }
     assert!(!run("-k 63 --long-reads long.fq"));
     [thin, foreign]

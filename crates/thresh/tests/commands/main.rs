@@ -22,6 +22,7 @@ mod peers;
 mod pipes;
 mod plans;
 mod quality;
+mod roles;
 mod samples;
 mod summary;
 mod tables;

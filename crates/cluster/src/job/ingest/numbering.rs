@@ -52,10 +52,7 @@ impl Reads {
         if self.summary.pairs > 0 {
             (self.manifest, self.is_unpaired) = (hash_of(&(self.manifest, "unpaired")), true);
             self.summary.pairs = 0;
-            self.lanes
-                .iter_mut()
-                .filter(|lane| lane.given_as == GivenAs::MatePairs)
-                .for_each(|lane| lane.given_as = GivenAs::Ordinary);
+            self.lanes.iter_mut().for_each(|lane| lane.totals.pairs = 0);
         }
         self
     }
@@ -87,6 +84,7 @@ pub(super) fn number_batches(
             files: declared.paths().files().map(|path| path.to_string()).collect(),
             place,
             given_as: declared.pairing.given_as,
+            totals: reconciled.totals.of_sources.get(&id).copied().unwrap_or_default(),
             batches: first..batches,
         });
     }

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Post, Result, Team};
 use thresh_reads::Summary;
+use thresh_rules::roles;
 
 use super::division::{Division, Groups, short_of_batches};
 use crate::job::context::Member;
@@ -82,6 +83,8 @@ pub(super) struct Totals {
     pub checksums: BTreeMap<SourceId, SourceChecksum>,
     /// The totals of their reads.
     pub summary: Summary,
+    /// Those of each source.
+    pub of_sources: BTreeMap<SourceId, roles::Totals>,
     /// Whether any member has been told to forget a replica.
     pub has_forgotten: bool,
     /// The digests of all `checksums` of which some member knows that their sources share no reads.
@@ -89,11 +92,17 @@ pub(super) struct Totals {
 }
 
 impl Totals {
+    fn add_to_source(&mut self, source: SourceId, more: roles::Totals) {
+        let own = self.of_sources.entry(source).or_default();
+        *own = own.merge(more);
+    }
+
     fn merge(mut self, other: Self) -> Self {
         for (source, checksum) in other.checksums {
             self.checksums.entry(source).or_default().merge(checksum);
         }
         self.summary.merge(&other.summary);
+        other.of_sources.into_iter().for_each(|(source, more)| self.add_to_source(source, more));
         self.without_overlaps.extend(other.without_overlaps);
         Self { has_forgotten: self.has_forgotten || other.has_forgotten, ..self }
     }
@@ -128,7 +137,9 @@ pub(super) fn reconcile_replicas(
         };
         if holders[0] == rank {
             totals.checksums.entry(version.id.source).or_default().add(version.id.ordinal, version.digest);
-            totals.summary.merge(summaries[&(version.id, version.digest)]);
+            let summary = summaries[&(version.id, version.digest)];
+            totals.summary.merge(summary);
+            totals.add_to_source(version.id.source, summary.totals());
             *groups.entry(holders.clone()).or_default() += 1;
         }
         held.push((version, holders));
