@@ -45,6 +45,12 @@ A state folder that is not known to be on its host gets 75 all the same, since a
 
 A local job stops in the same way. It notes no teams, so its copies [say where it has gone on](bugs/stopped-local-job-splits.md) with an open stream.
 
+## Random series
+
+Each series had two to four tasks under Slurm 22.05, with files or a stream, and up to three stops on changing hosts. Tasks were killed amid their copies, disks were wiped, and files were archived.
+None of 245 lost or stranded a read, or gave other contigs. Eight left a stream's cut copy behind, and none of the last 72, which had that fix.
+An independent tester, a model, then found three bugs that these could not: [an older local job](bugs/older-local-job-displaces-the-stopped-one.md), [a split](bugs/stopped-local-job-splits.md) and [a cut fetch](bugs/cut-fetch-blocks-every-resume.md).
+
 ## What it costs
 
 Three tasks of one thread, with 16 Mb at 30x, were stopped after the graph and resumed on three other hosts. All folders were on one virtual disk, and the machine had over two runnable threads for each core. Each build ran three times, in turn.

@@ -15,3 +15,5 @@ A node whose OUT then passes `thresh check` for its command gives up its folder,
 and a success would pass the last sample's result off as that one's. The nodes that answer see the same in both. A stream's reads stay, and so does the folder of a host whose own OUT lacks the result.
 
 **Test.** `peers_that_were_killed_as_they_ended_ask_for_no_retry`, and `nor_do_they_keep_reads_that_can_be_read_again`.
+
+Tasks of `srun` have the like. If they are killed as they clear their state away, those that had finished with that are refused with 1 when they are run again, and the others succeed. With the state in memory, that took three runs of four, in `714e4fe5` too.

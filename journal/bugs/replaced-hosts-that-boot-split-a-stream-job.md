@@ -26,6 +26,7 @@ The job has never seen the late one, so that passes for a spare of a host that h
 | Option | Why it was not built |
 |---|---|
 | Ask for `--gone` for any spare if most of the team has noted its exit, since those may have got spares without it | Every process notes that. So each job that has failed for want of a host would need the word to resume |
+| Note why a process has left, and doubt a stranger only if most of the team left at SIGTERM while the job lived on | An independent reader of this entry, a model, named it. It would spare the ordinary resume, and has not been tried |
 | Ask the replaced process whether it runs | The manifest has only a digest of its address, and silence would prove nothing |
 
 **Test.** [The script](../../tests/known/hosts/late-host-and-drained-hosts-split-a-stream-job.py) is expected to fail.

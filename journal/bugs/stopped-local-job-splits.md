@@ -11,3 +11,5 @@
 **Test.** `a_local_job_whose_stream_has_gone_on_since_its_stop_resumes_only_there`.
 
 **Cost.** The record has a new optional field. After a crash, such a job needs its host or the user's word.
+
+**What is left.** A local job that has no copies is known only by its state folder. After a crash, another host begins a job of its own. The first one's reads are kept, and are named when the two meet.
