@@ -4,6 +4,7 @@ import json
 import shlex
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from stamps import digest
 REFUSED = "refused.txt"
 # Beside the folders of the runs, this file has the panel of the one that began last.
 LATEST = "latest.json"
+OPTIONS_WITH_FILES = ("--relative", "--hic", "--mate-pairs", "--long-reads", "--interleaved", "--list", "-1", "-2")
 
 
 @dataclass
@@ -28,6 +30,7 @@ class Job:
     options: list[str]
     # The arguments that name its reads, or the name, size, checksum and threshold of each of its tables.
     inputs: list[str]
+    # The files of the sheet, and then those that its options name.
     reads: list[str]
     # Those that name the reference of CRAM. It cannot change the reads, since thresh refuses a wrong one.
     reference: list[str] = field(default_factory=list)
@@ -62,7 +65,7 @@ class Panel:
         reference = self.option("cram_reference") if any(".cram" in it.lower() for it in inputs) else []
         options = (self.option("genome_size") if is_assembly else []) + self.words(rule)
         folder = Path("assemblies" if is_assembly else "tables", name)
-        return Job(rule, name, folder, options, inputs, sorted(sample.files(is_assembly)), reference)
+        return Job(rule, name, folder, options, inputs, sorted(sample.files(is_assembly)) + files_in(options), reference)
 
     def jobs(self) -> list[Job]:
         return [self.job(rule, name) for name in self.samples for rule in ("assemble", "count")]
@@ -91,9 +94,16 @@ class Panel:
         origin = (receipts.origin(request) or upgrade.origin(job.folder, request, job.inputs, job.options)) if request else None
         # An earlier version counted the reference among the inputs.
         known = (digest(job.inputs), digest(job.reference + job.inputs))
-        if not origin or origin.inputs not in known or len(origin.stamps) != len(job.reads):
+        of_options = files_in(job.options)
+        of_sheet = job.reads[: len(job.reads) - len(of_options)]
+        if not origin or origin.inputs not in known or len(origin.stamps) < len(of_sheet):
             return None
-        began = dict(zip(job.reads, origin.stamps, strict=True))
+        has_its_options = origin.options == digest(job.options)
+        began = dict(zip(job.reads if has_its_options else of_sheet, origin.stamps, strict=False))
+        # An earlier version took no stamps of the files in the options.
+        unstamped = [it for it in of_options if has_its_options and it not in began and not missing(job)]
+        if any(stamps.has_changed_since(it, min(first.taken for first in origin.stamps)) for it in unstamped):
+            return None
         return origin.options if stamps.are_unchanged(began, self.seen, self.seen if self.is_in_job else {}) else None
 
     def has_result(self, job: Job) -> bool:
@@ -119,6 +129,12 @@ class Panel:
         """Says why the job's result is not to be had, or nothing if it is."""
         reason = self.outcome(job).read_text() if self.outcome(job).exists() else ""
         return reason or ("" if self.is_done(job) else "its inputs or its results have changed during this run; run it again")
+
+
+def files_in(options: list[str]) -> list[str]:
+    words = [part for it in options for part in (it.split("=", 1) if it.startswith("--") else [it])]
+    values = [(option, value) for option, value in pairwise(words) if option in OPTIONS_WITH_FILES]
+    return [file for option, it in values for file in ([it] if option in ("--relative", "--list") else it.split(",")) if file]
 
 
 def missing(job: Job) -> list[str]:

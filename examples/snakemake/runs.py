@@ -76,7 +76,7 @@ def forget_refusal(job: Job) -> None:
 
 
 def note_reads(panel: Panel) -> None:
-    stamps.note(file for sample in panel.samples.values() for file in sample.files(with_long_reads=True))
+    stamps.note({file for job in panel.jobs() for file in job.reads})
 
 
 def clear(panel: Panel) -> None:

@@ -68,6 +68,11 @@ def are_unchanged(began: dict[str, Stamp], seen: dict[str, Stamp], of_main_host:
         return False
 
 
+def has_changed_since(file: str, moment: float) -> bool:
+    """A server does not say."""
+    return not urls.is_url(file) and os.stat(file).st_ctime > moment
+
+
 def last_seen() -> dict[str, Stamp]:
     return {file: Stamp(*it) for file, it in json.loads(LAST_SEEN.read_text()).items()} if LAST_SEEN.exists() else {}
 

@@ -8,6 +8,6 @@
 
 **Fix.** The team agrees on the narrowest audience whenever it takes an inventory. The checkpoint of the genomes has theirs, so that outlasts their host.
 
-**Test.** `so_is_what_a_resumed_job_makes_of_an_assembly_that_the_publisher_does_not_see`.
+**Test.** `a_resumed_job_is_as_closed_as_the_inputs_of_another_host_are_by_then`.
 
 **Cost.** A byte in a step that was taken anyway.

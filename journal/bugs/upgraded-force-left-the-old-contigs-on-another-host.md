@@ -8,6 +8,6 @@
 
 **Fix.** That digest covers the build.
 
-**Test.** `the_origin_of_results_differs_with_the_build_and_with_a_genome`. The case itself was run by hand with a build of `a0476b4d`.
+**Test.** `no_host_keeps_what_another_build_has_made_of_the_kept_reads`.
 
 **Cost.** None.

@@ -31,6 +31,30 @@ class Runs(unittest.TestCase):
         found = self.box.run(words)
         self.assertEqual(found, (code, found[1] if jobs is None else sorted(jobs.split())), self.box.output)
 
+    def test_an_assembly_is_done_again_if_a_file_of_its_options_is_replaced(self):
+        box, words = self.panel("a"), "'assemble=--relative relative.fa' -- assemblies"
+        replace = "printf '>chr\\nACGT{}\\n' > new.fa; mv new.fa relative.fa".format
+        box.shell(replace("A"))
+        self.expect(words, 0, "assemblies/a")
+        self.expect(words, 0, "")
+        box.shell(replace("C"))
+        self.expect(words, 0, "assemblies/a")
+
+        # An earlier version has only the stamps of the sheet's files.
+        receipt = json.loads(box.read("assemblies/a/thresh-assembly.json"))
+        origin = json.loads(receipt["request"]["run_id"])
+        origin[2].pop()
+        receipt["request"]["run_id"] = json.dumps(origin)
+        (box.root / "assemblies/a/thresh-assembly.json").write_text(json.dumps(receipt))
+        self.expect(words, 0, "")
+        box.shell(replace("G"))
+        self.expect(words, 0, "assemblies/a")
+
+    def test_a_secret_in_a_setting_is_refused_without_being_repeated(self):
+        box = self.panel("a")
+        self.expect("'assemble=--relative s3://id:hush@bucket/a.fa' -- assemblies", 1, "")
+        self.assertTrue("a URL in assemble" in box.output and "hush" not in box.output, box.output)
+
     def test_a_sample_whose_assembly_is_refused_is_in_no_matrix_and_fails_every_goal(self):
         box = self.panel("a", "b")
         box.shell("echo 'no reads' > reads/long.fq; echo b,,,reads/long.fq >> samples.csv")

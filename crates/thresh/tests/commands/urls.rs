@@ -5,7 +5,7 @@ pub mod server;
 
 use std::fs;
 
-use self::server::{Fault, serve};
+use self::server::{Fault, Served, serve};
 use crate::common::{Sandbox, codes, until};
 
 const ASSEMBLE: &str = "assemble -t 2 -k 21 --min-count 1";
@@ -93,4 +93,35 @@ fn an_input_without_a_byte_is_refused_beside_others() {
             assert!(sandbox.fail(&format!("{command} -o out 0.fq {input}")).contains("is empty"));
         }
     }
+}
+
+#[test]
+fn check_passes_only_for_the_version_of_an_object_that_was_read() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let (names, mut used) = (["old", "new"], Vec::new());
+    for requests in 1..20 {
+        let put = |served: &mut Served, tag: usize| {
+            (served.content, served.tag) =
+                (format!(">{}\n{}\n", names[tag], "ACGGT".repeat(99)).into_bytes().into(), tag as u64);
+        };
+        let (url, served) = serve(Vec::new(), "genome.fa");
+        put(&mut served.lock(), 0);
+        let args = format!("-t 2 -k 21 --nodes 2 --assembly {url} -o out{requests} 0.fq");
+        let mut job = sandbox.start(&format!("evaluate {args}"));
+        while served.lock().requests.len() < requests && job.0.try_wait().unwrap().is_none() {
+            std::thread::sleep(std::time::Duration::from_micros(100));
+        }
+        put(&mut served.lock(), 1);
+        if codes(vec![job]) != [0] {
+            continue;
+        }
+        used.push(usize::from(sandbox.read(&format!("out{requests}/sequences.tsv")).contains("new")));
+        for tag in 0..2 {
+            put(&mut served.lock(), tag);
+            let passes = sandbox.command(&format!("check {args}")).output().unwrap().status.success();
+            assert_eq!(passes, used.last() == Some(&tag), "{} after {requests} requests", names[tag]);
+        }
+    }
+    assert!(used.contains(&0) && used.contains(&1), "{used:?}");
 }

@@ -1,10 +1,12 @@
 //! The same command resumes its job after changes that leave the reads as they were, and reports no fault that it has not had.
 
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::time::SystemTime;
 
 use crate::common::layout::edit_record;
-use crate::common::{Running, Sandbox, codes};
+use crate::common::{Running, Sandbox, codes, peer_addresses};
 
 const OPTIONS: &str = "-k 21 --min-count 1 --unitigs -t 1";
 const CONTACT: &str = "--state-dir s0 --secret-file secret";
@@ -110,4 +112,26 @@ fn a_result_of_kept_reads_replaces_every_file_of_the_last() {
         sandbox.run(&format!("assemble {OPTIONS} --keep-state --force -o out 0.fq {steps}"));
         assert_eq!(sandbox.path("out/steps.tsv").exists(), !steps.is_empty());
     }
+}
+
+#[test]
+fn no_host_keeps_what_another_build_has_made_of_the_kept_reads() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let (mut program, version) = (fs::read(env!("CARGO_BIN_EXE_thresh")).unwrap(), thresh_version::VERSION.as_bytes());
+    let places = Vec::from_iter((0..program.len()).filter(|&at| program[at..].starts_with(version)));
+    places.into_iter().for_each(|at| program[at + version.len() - 1] = b'x');
+    sandbox.write("earlier", program);
+    fs::set_permissions(sandbox.path("earlier"), fs::Permissions::from_mode(0o755)).unwrap();
+
+    let job = format!("assemble {OPTIONS} --job-name s --state-dir s# --keep-state --force 0.fq");
+    let peers = peer_addresses(2).join(",");
+    let earlier = [0, 1].map(|rank| {
+        let args = format!("{job} --peers {peers} --rank # --host h# --secret-file secret -o out#");
+        let mut command = Command::new(sandbox.path("earlier"));
+        sandbox.spawn(command.args(args.replace('#', &rank.to_string()).split(' ')).current_dir(sandbox.path("")))
+    });
+    assert!(codes(earlier.into()) == [0; 2] && sandbox.path("out0/contigs.fa").exists());
+    assert_eq!(codes(sandbox.start_peers(&job, &["-o out1", "-o out0"])), [0; 2]);
+    assert!(sandbox.path("out1/contigs.fa").exists() && !sandbox.path("out0/contigs.fa").exists());
 }

@@ -280,3 +280,18 @@ fn so_do_those_that_come_by_a_pipe_a_client_or_another_host() {
         });
     }
 }
+
+#[test]
+fn a_resumed_job_is_as_closed_as_the_inputs_of_another_host_are_by_then() {
+    beside_a_neighbour(PROJECT, |sandbox| {
+        make_folder(sandbox, "own", USER, 0o700);
+        write(sandbox, "out/reads.fq", &sandbox.read("0.fq"), USER, 0o644);
+        for (mode, rights) in [(0o644, 0o044), (0o600, 0)] {
+            give(&sandbox.path("out/reads.fq"), USER, mode);
+            let job =
+                ASSEMBLE.replace("--nodes 3", &format!("--job-name s --keep-state --state-dir own/# -o own/{mode}"));
+            assert_eq!(crate::common::codes(sandbox.start_peers(&job, &["", "out/reads.fq"])), [0; 2]);
+            assert_eq!(rights_of_others(sandbox, &format!("own/{mode}")), rights);
+        }
+    });
+}
