@@ -32,7 +32,7 @@ MEGABASES SEED` in an entry is that generator.
 | Topic | Entries |
 |---|---|
 | Where we started | [What we took from PGAS assemblers](pgas-assemblers.md), [the baseline](baseline.md), [the reference](reference.md), [the genome simulator](simulator.md), [a simulated plant](plant-simulator.md), [harder samples](harder-samples.md) |
-| Reading | [Parsing FASTQ](parsing.md), [inflating gzip](gzip.md), [dividing bzip2, xz and zstd](frames.md), [URLs](urls.md), [pairs from a few large files](slices.md), [trimming](trimming.md) |
+| Reading | [Parsing FASTQ](parsing.md), [inflating gzip](gzip.md), [dividing bzip2, xz and zstd](frames.md), [URLs](urls.md), [saving an assembly or a relative](saved-genomes.md), [pairs from a few large files](slices.md), [trimming](trimming.md) |
 | Saved reads | [The cost of reading](cost-of-reading.md), [one file server](one-file-server.md), [outliving two hosts](any-two-hosts.md), [who sees to a batch that was handed over](whoever-holds-it-copies-it.md), [steady churn](steady-churn.md), [what a new team repeats](what-a-new-team-repeats.md), [where a loss goes](where-a-loss-goes.md), [sending each read once](sending-each-read-once.md), [regrouping the reads](regrouping-reads.md) |
 | Reads as they are delivered | [Text](reads-as-delivered.md), [BAM and CRAM](bam-and-cram.md), [libraries](libraries.md) |
 | Errors and figures | [Both strands](strands.md), [checking the early guess](early-guess.md), [uneven subgenomes](uneven-subgenomes.md), [a second genome](two-genomes.md), [measuring afterwards](measuring-afterwards.md), [evaluating by one test](evaluating-by-one-test.md) |

@@ -21,7 +21,7 @@ The first was the aim, and lost for these reasons, which were found by reading a
 - **A source is one file or two, which each namer has.** A result in parts is many, of which each host has some, and all hosts name a genome that only one need have.
 - **A batch has no names, no case and no seams.** A second format of batches would have to open in every later version.
 
-So the code for genomes has not gone: it grew from 175 lines to 300, and 60 went elsewhere. No stored format changed, since checkpoints belong to one build.
+So the code for genomes has not gone: its file grew from 175 lines to 300, and the sources by 270 in all. No stored format changed, since checkpoints belong to one build.
 
 ## The rule
 
