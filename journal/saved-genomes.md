@@ -34,6 +34,7 @@ So the code for genomes has not gone: its file grew from 175 lines to 300, and t
 
 - The id of a result had a part that was new for each command, and that seemed needed so that a resumed job does not take its outdated result for a success. But no node goes by a result that was in OUT at its start. Removing it mended [a lost result](bugs/restored-stream-job-with-a-relative-replaced-a-result.md).
 - "The same command" was first known by OUT and the id of the result there. Kept reads give the same id again, so a test took an old relative. It is now known by the time of that receipt too.
+- Holding a checkpoint against the files was thought to make its versions harmless. With the file gone, [an old one was taken](bugs/returning-host-brought-back-a-replaced-relative.md).
 
 ## Cost
 

@@ -10,4 +10,4 @@
 
 **Test.** `a_restored_job_with_a_relative_replaces_no_result_of_other_streamed_reads`.
 
-**Cost.** A job of `714e4fe5` with a FASTA input that was killed between publishing and clearing away needs `--force` after the upgrade.
+**Cost.** A job of `714e4fe5` with a FASTA input that had published, and was serving or was killed before it had cleared away, needs `--force` after the upgrade.

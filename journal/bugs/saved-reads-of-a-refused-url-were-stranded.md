@@ -11,3 +11,6 @@
 **Test.** `the_kept_reads_of_an_object_that_is_refused_serve_as_those_of_a_file_that_is_gone`, and four rows of the table of decisions.
 
 **Cost.** A job that has not saved all of an expired object now pauses before it fails. The log has the server's answer.
+
+**Independent check.** A model that tested the fix gave a refused URL of another user the first one's reads, since only the query had a digest. Now the whole URL has one, if its name leaves anything out.
+That digest lies in the private state folder, beside the job's secret.

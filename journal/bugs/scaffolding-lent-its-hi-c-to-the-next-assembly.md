@@ -10,4 +10,7 @@
 
 **Test.** `the_saved_hi_c_of_one_assembly_orders_no_other_unasked`.
 
-**Cost.** Kept Hi-C whose files are gone needs `--use-saved-pipes` or the job's name, also for the same assembly.
+**Cost.** The record of an earlier release does not say which assembly its job had. If its Hi-C is gone, it needs `--use-saved-pipes` or its name.
+
+**Independent check.** A model that tested the fix found that it had dropped the receipt in OUT, the only one that tells of the Hi-C. Saved Hi-C of another library then replaced finished scaffolds.
+That receipt counts again, but speaks for the Hi-C only beside the same contigs. `nor_does_it_replace_the_scaffolds_of_other_hi_c` shows it.

@@ -121,7 +121,7 @@ impl Genomes<'_> {
 
         let (own, look) = self.look(found.as_ref().map(|(note, _)| note));
         let looks = team.all_gather(look)?;
-        let (note, checkpoint) = match found.filter(|(note, _)| self.may_take(note, &looks)) {
+        let (note, checkpoint) = match found.filter(|(note, _)| self.may_take(note, &looks, memory)) {
             Some(found) => found,
             None => {
                 let (files, versions) = match self.assign_readers(&own, &looks) {
@@ -133,7 +133,15 @@ impl Genomes<'_> {
             }
         };
         note.audience.adopt();
-        let versions = self.compare_copies(note.versions, &looks)?;
+        let versions = match self.compare_copies(note.versions, &looks)? {
+            Some(versions) => versions,
+            None => return self.wait_or_refuse(self.lack(&looks).expect("or all were read anew"), memory).map(Err),
+        };
+        if let Some(Lack::Missing(words) | Lack::Lasting(words) | Lack::Passing(words)) = self.lack(&looks)
+            && team.rank() == 0
+        {
+            tracing::warn!("{words}; going on with the sequences that the job has saved");
+        }
         *memory = Memory { has_found_all: true, used: Some(versions.clone()) };
         self.has_compared.store(true, Relaxed);
         Ok(Ok(Saved { checkpoint, versions }))
@@ -169,18 +177,18 @@ impl Genomes<'_> {
         (own, Look { genomes, audience: Audience::of_results(), command, may_lack: config.may_lack_genomes })
     }
 
-    /// Whether the checkpoint with this note holds the genomes that the members mean.
-    fn may_take(&self, note: &Note, looks: &[Look]) -> bool {
-        let is_own = looks.iter().any(|it| it.may_lack && note.commands.contains(&it.command));
-        let is_unseen = |genome| sightings(looks, genome).next().is_none();
-        let genomes = 0..self.spec.assemblies.len();
-        let may_take =
-            genomes.clone().all(|it| sightings(looks, it).any(|(_, it)| it.is_saved) || is_own && is_unseen(it));
-        for genome in genomes.filter(|&it| may_take && is_unseen(it) && self.phases.member.rank() == 0) {
-            let name = self.spec.assemblies[genome].display();
-            tracing::warn!("cannot read {name}; going on with the sequences that the job has saved");
-        }
-        may_take
+    /// Whether the checkpoint with this note is to be used. Its genomes have yet to be compared with any versions that it does not list.
+    fn may_take(&self, note: &Note, looks: &[Look], memory: &Memory) -> bool {
+        // What this run has used is later than any other.
+        let is_own = memory.used.is_none() && looks.iter().any(|it| it.may_lack && note.commands.contains(&it.command));
+        (0..self.spec.assemblies.len()).all(|genome| sightings(looks, genome).any(|(_, it)| it.is_saved))
+            || is_own && self.lack(looks).is_some()
+    }
+
+    /// Why no member sees some genome, if that is so.
+    fn lack(&self, looks: &[Look]) -> Option<Lack> {
+        let genome = (0..self.spec.assemblies.len()).find(|&it| sightings(looks, it).next().is_none())?;
+        looks.iter().filter_map(|it| it.genomes[genome].clone().err()).max()
     }
 
     /// Gives each file, or each slice of a plain one, to the member that has the fewest among those that see the first's version.
@@ -188,7 +196,7 @@ impl Genomes<'_> {
         let (mut files, mut versions, mut loads) = (Vec::new(), Vec::new(), vec![0; looks.len()]);
         for (genome, path) in self.spec.assemblies.iter().enumerate() {
             let Some((_, first)) = sightings(looks, genome).next() else {
-                return Err(looks.iter().filter_map(|it| it.genomes[genome].clone().err()).max().expect("all lack it"));
+                return Err(self.lack(looks).expect("all lack this one"));
             };
             let alike = || sightings(looks, genome).filter(|(_, it)| it.version == first.version);
             let count = alike().map(|(_, it)| it.slices).min().unwrap_or(1);
@@ -261,24 +269,31 @@ impl Genomes<'_> {
         self.phases.member.team.map(parts.collect(), check).map(drop)
     }
 
-    /// Adds the other versions that members see, each of which one of them reads through. It ends the job if one has other sequences.
-    fn compare_copies(&self, mut versions: Versions, looks: &[Look]) -> Result<Versions> {
+    /// Adds the other versions that members see, each of which one of them reads through. It ends the job if they differ from each
+    /// other, and gives nothing if a genome has changed since it was saved.
+    fn compare_copies(&self, mut versions: Versions, looks: &[Look]) -> Result<Option<Versions>> {
         let member = self.phases.member;
+        let is_any_unseen = self.lack(looks).is_some();
         for (genome, (path, known)) in self.spec.assemblies.iter().zip(&mut versions).enumerate() {
-            let (read, mut seen) = (known.clone(), sightings(looks, genome));
-            let others = Vec::from_iter(seen.clone().filter(|(_, it)| known.insert(it.version)));
-            let Some((first, _)) = seen.find(|(_, it)| read.contains(&it.version)).filter(|_| !others.is_empty())
-            else {
+            // A stamp that may hide an edit is trusted only if the file has just been read.
+            let is_trusted = |it: &Sighting| it.is_saved || !is_any_unseen && known.contains(&it.version);
+            let first = sightings(looks, genome).find(|(_, it)| is_trusted(it)).map(|(rank, _)| rank);
+            let mut others = Vec::from_iter(sightings(looks, genome).filter(|(_, it)| !is_trusted(it)));
+            let (read, mut distinct) = (known.clone(), BTreeSet::new());
+            others.retain(|(_, it)| distinct.insert(it.version));
+            if others.is_empty() {
                 continue;
-            };
+            }
+            known.extend(distinct);
             let own = others.iter().find(|&&(rank, _)| rank == member.rank());
             let is_same = own.map_or(Ok(true), |(_, it)| self.is_among(it.version, &read, path))?;
             if let Some(other) = member.team.all_reduce((!is_same).then_some(member.rank()), Option::or)? {
+                let Some(first) = first else { return Ok(None) };
                 let ([first, other], name) = ([first, other].map(|it| &member.locations[it].host), path.display());
                 return Err(self.refuse(format!("{name} differs on {first} and on {other}; remove the wrong one")));
             }
         }
-        Ok(versions)
+        Ok(Some(versions))
     }
 
     fn is_among(&self, version: Version, read: &BTreeSet<Version>, path: &Path) -> Result<bool> {

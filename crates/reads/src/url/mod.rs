@@ -24,7 +24,7 @@ mod tls;
 mod versions;
 
 pub use self::names::{
-    adopt_secrets, is_url, name_of_line, name_of_url, needs_own_credentials, query_of, redacted, secrets,
+    adopt_secrets, digest_of_hidden, is_url, name_of_line, name_of_url, needs_own_credentials, redacted, secrets,
     without_secrets,
 };
 pub(crate) use self::remote::AtUrl;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) const S3: &str = "s3://";
 const SCHEMES: [&str; 3] = ["http://", "https://", S3];
@@ -138,9 +139,9 @@ pub fn name_of_line(line: &str) -> Result<String, &'static str> {
     }
 }
 
-/// The query of the URL with this name. It may be a signature, but may also choose the object.
-pub fn query_of(name: &Path) -> Option<String> {
-    Some(URLS.lock().get(name.to_str()?)?.split_once('?')?.1.to_owned())
+/// A digest of the URL with this name, if that leaves anything out. It may be a signature, but may also choose the object.
+pub fn digest_of_hidden(name: &Path) -> Option<u64> {
+    URLS.lock().get(name.to_str()?).filter(|&url| name != url.as_str()).map(|url| xxh3_64(url.as_bytes()))
 }
 
 pub(super) fn url_of(name: &str) -> String {

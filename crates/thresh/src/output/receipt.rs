@@ -3,11 +3,11 @@
 //! Samples are often staged at one path in turn. Once a file is gone or a stream is closed, its name no longer says which
 //! reads a command means, but the receipt of a result that the command names does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
-use thresh_cluster::SourceChecksum;
+use thresh_cluster::{AssemblyVersion, SourceChecksum, Task};
 use thresh_reads::{Lane, Stamp};
 
 use crate::args::Job;
@@ -20,7 +20,7 @@ pub struct Receipt {
     pub reads: Option<Reads>,
     /// The id of its result.
     pub id: u64,
-    /// Whether the command names only a file that lies beside that result, and may have come from anywhere.
+    /// Whether the command's assembly is not known to belong to that result, and may have come from anywhere.
     pub is_only_beside: bool,
 }
 
@@ -31,6 +31,8 @@ pub struct Reads {
     pub streams: Vec<String>,
     #[serde(default)]
     pub closings: Vec<SourceChecksum>,
+    #[serde(default)]
+    pub assemblies: Vec<BTreeSet<AssemblyVersion>>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -41,10 +43,15 @@ pub struct ReadFiles {
 }
 
 impl Receipt {
-    /// Those of the assemblies that a command evaluates or orders or, if it has none, of the result that it would replace.
+    /// Those of the assemblies that a command evaluates, or else of the result that it would replace, or else of the contigs that it orders.
     pub fn named_by(job: &Job) -> Vec<Self> {
-        if job.task.evaluated().is_empty() {
-            return Vec::from_iter(Self::of(&job.assembly.out));
+        let Some(subject) = job.task.evaluated().first() else { return Vec::from_iter(Self::of(&job.assembly.out)) };
+        // Scaffolds say which Hi-C they were made of, but speak for it only beside the same contigs.
+        if let Some(own) = Self::of(&job.assembly.out).filter(|_| matches!(job.task, Task::Scaffold(_))) {
+            let found = AssemblyVersion::find(subject, Stamp::of).ok().flatten();
+            let ordered = own.reads.as_ref().and_then(|it| it.assemblies.first());
+            let is_of_subject = found.zip(ordered).is_some_and(|((version, _), ordered)| ordered.contains(&version));
+            return vec![Self { is_only_beside: !is_of_subject, ..own }];
         }
         let around = |path: &PathBuf| {
             let path = path.canonicalize().unwrap_or_else(|_| path.clone());

@@ -45,9 +45,9 @@ pub(super) fn links_to<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> BTre
     links.filter(|(place, _)| is_own(place)).map(|link| digest(&link)).collect()
 }
 
-/// A digest of the query of each of these that is a URL with one.
+/// A digest of each of these that is a URL with a query, or with anything else that its name leaves out.
 pub(super) fn queries_of<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> BTreeSet<u64> {
-    paths.into_iter().filter_map(|path| Some(digest(&(path, thresh_reads::url::query_of(path)?)))).collect()
+    paths.into_iter().filter_map(|path| thresh_reads::url::digest_of_hidden(path)).collect()
 }
 
 /// A container may show every user as root.

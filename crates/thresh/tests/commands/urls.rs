@@ -64,9 +64,11 @@ fn the_kept_reads_of_an_object_that_is_refused_serve_as_those_of_a_file_that_is_
         sandbox.run(&format!("{} {url}", job.replace("assemble", "check")));
         sandbox.run(&format!("{job} --gfa {url}"));
         assert!(sandbox.path("out/graph.gfa").exists() && sandbox.read("out/contigs.fa") == contigs);
-        // The query may choose the object.
+        // The query or the user may choose the object.
         let other = url.replace("id=1", "id=2");
-        assert!(sandbox.fail(&format!("{job} {other}")).contains("may be another sample's"));
+        for other in [&other, &url.replace("//", "//bob:word@")] {
+            assert!(sandbox.fail(&format!("{job} {other}")).contains("may be another sample's"));
+        }
         sandbox.run(&format!("{job} --use-saved-pipes {other}"));
         assert!(sandbox.fail(&format!("{ASSEMBLE} -o new {url}")).contains(&status.to_string()));
     }
@@ -117,10 +119,10 @@ fn check_passes_only_for_the_version_of_an_object_that_was_read() {
             continue;
         }
         used.push(usize::from(sandbox.read(&format!("out{requests}/sequences.tsv")).contains("new")));
-        for tag in 0..2 {
+        for (tag, name) in names.iter().enumerate() {
             put(&mut served.lock(), tag);
             let passes = sandbox.command(&format!("check {args}")).output().unwrap().status.success();
-            assert_eq!(passes, used.last() == Some(&tag), "{} after {requests} requests", names[tag]);
+            assert_eq!(passes, used.last() == Some(&tag), "{name} after {requests} requests");
         }
     }
     assert!(used.contains(&0) && used.contains(&1), "{used:?}");

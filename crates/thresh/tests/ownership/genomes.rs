@@ -1,5 +1,6 @@
 //! An assembly or a relative is guarded and saved as reads are, and is known by the digest of its sequences.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -53,7 +54,20 @@ fn the_saved_hi_c_of_one_assembly_orders_no_other_unasked() {
     fs::remove_dir_all(sandbox.path("reads")).unwrap();
     let other = format!("scaffold -t 2 --assembly relative.fa --force -o out {HIC}");
     assert!(sandbox.fail(&other).contains("may be another sample's"));
-    sandbox.run(&format!("{SCAFFOLD} --force --use-saved-pipes -o out {HIC}"));
+    sandbox.run(&format!("{SCAFFOLD} --force --contacts -o out {HIC}"));
+}
+
+#[test]
+fn nor_does_it_replace_the_scaffolds_of_other_hi_c() {
+    let sandbox = sample("--coverage 0");
+    let kept = format!("{SCAFFOLD} --keep-state --state-dir kept --job-name s {HIC}");
+    sandbox.run(&format!("{kept} -o a"));
+    for file in ["reads/hic_R1.fq", "reads/hic_R2.fq"] {
+        sandbox.write(file, String::from_iter(sandbox.read(file).split_inclusive('\n').skip(4000)));
+    }
+    sandbox.run(&format!("{SCAFFOLD} -o b {HIC}"));
+    fs::remove_dir_all(sandbox.path("reads")).unwrap();
+    assert!(sandbox.fail(&format!("{kept} --force -o b")).contains("was not made of the reads"));
 }
 
 #[test]
@@ -186,4 +200,42 @@ fn a_restored_job_with_a_relative_replaces_no_result_of_other_streamed_reads() {
         contigs.push(sandbox.read("out/contigs.fa"));
     }
     assert!(contigs[0] == contigs[1]);
+}
+
+#[test]
+fn only_the_latest_relative_that_was_saved_stands_in_and_it_does_beside_touched_contigs() {
+    let sandbox = sample("--coverage 0");
+    // The nodes save the genomes, and then wait for the pipes of Hi-C.
+    Command::new("mkfifo").args(["1.fq", "2.fq"].map(|it| sandbox.path(it))).status().unwrap();
+    let job = format!("{SCAFFOLD} --nodes 2 -o out --relative relative.fa --hic 1.fq,2.fq");
+    let (mut saved, mut known) = (Vec::new(), Vec::new());
+    for _ in 0..6 {
+        rename_chromosomes(&sandbox);
+        let running = sandbox.start(&job);
+        until("the genomes have been saved", || {
+            let (files, status) = (checkpoints(&sandbox, "out/state"), sandbox.status("-o out"));
+            let sizes = BTreeSet::from_iter(files.iter().map(|it| it.metadata().map_or(0, |it| it.len())));
+            let are_alike = files.len() == 2 && sizes.len() == 1 && sizes.first() > Some(&100_000);
+            status.is_some() && are_alike && !files.iter().any(|it| known.contains(it))
+        });
+        drop(running);
+        until("its nodes have ended", || sandbox.processes().is_empty());
+        known = checkpoints(&sandbox, "out/state");
+        saved.extend(known.iter().map(|it| (it.clone(), fs::read(it).unwrap())));
+    }
+    // Hosts that were away bring the earlier ones back.
+    saved.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    fs::remove_file(sandbox.path("relative.fa")).unwrap();
+    let contigs = sandbox.read("contigs.fa");
+    sandbox.write("contigs.fa", contigs.replacen("ACGT", "AGCT", 1));
+    let mut refused = sandbox.start(&job);
+    assert_eq!(refused.0.wait().unwrap().code(), Some(1));
+    sandbox.write("contigs.fa", contigs);
+    let running = sandbox.start(&job);
+    for (pipe, file) in [("1.fq", "reads/hic_R1.fq"), ("2.fq", "reads/hic_R2.fq")] {
+        let (pipe, text) = (sandbox.path(pipe), sandbox.read(file));
+        std::thread::spawn(move || fs::write(pipe, text));
+    }
+    assert_eq!(codes(vec![running]), [0]);
+    assert!(sandbox.read("out/scaffolds.fa").contains(&format!(">{}chr", "new_".repeat(6))));
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use thresh_assembly::Role;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::platform::{Disk, File};
@@ -67,6 +68,11 @@ impl Name {
     pub fn text(self) -> String {
         format!("{PREFIX}{:016x}-{:016x}-{:016x}", self.key, self.version, self.writer)
     }
+}
+
+/// The lowest two bits of the key in a name tell the role.
+pub(super) fn role_of(key_on_disk: u64) -> Role {
+    [Role::Replacement, Role::Supplement, Role::Input, Role::Supplement][key_on_disk as usize % 4]
 }
 
 /// Where a record's body is.

@@ -35,7 +35,7 @@ use thresh_assembly::{Checkpoint, Checkpoints, Portions, Role};
 use thresh_exchange::{Result, Scheduler, Urgency};
 
 pub(crate) use self::copies::IncomingCopies;
-use self::file::{Name, Tally, Writer};
+use self::file::{Name, Tally, Writer, role_of};
 use self::survey::{Description, Held, survey};
 use super::context::Member;
 use crate::platform::Disk;
@@ -212,6 +212,8 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let (key, team) = (key_on_disk(key, role), &*self.member.team);
         let version = hash_of(&(key, self.latest_version.load(Relaxed)));
         self.latest_version.store(version, Relaxed);
+        // The versions of an input may differ, so the latest comes first.
+        let version = if role == Role::Input { !self.member.view.epoch } else { version };
         let keepers = if role == Role::Input { self.member.keepers() } else { Vec::from_iter(0..team.size()) };
         let (numbers, description) =
             (portions.numbers(team), Description { writers: keepers.len(), summary: summary.into() });
@@ -284,8 +286,4 @@ pub(super) fn sync_inputs(disk: &dyn Disk) -> std::io::Result<()> {
 /// tell the role.
 fn key_on_disk(key: u64, role: Role) -> u64 {
     hash_of(&(version(), key)) << 2 | role as u64
-}
-
-fn role_of(key_on_disk: u64) -> Role {
-    [Role::Replacement, Role::Supplement, Role::Input, Role::Supplement][key_on_disk as usize % 4]
 }

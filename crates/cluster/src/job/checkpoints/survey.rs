@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use thresh_assembly::Checkpoint;
+use thresh_assembly::{Checkpoint, Role};
 use thresh_exchange::{Result, Team};
 
-use super::file::{self, DESCRIPTION, Name, Record, Tally};
+use super::file::{self, DESCRIPTION, Name, Record, Tally, role_of};
 use crate::platform::Disk;
 use crate::source::hash_of;
 
@@ -105,8 +105,10 @@ pub(super) fn survey(team: &Team, disk: &dyn Disk, unique_id: u64) -> Result<(BT
     })?;
 
     let (mut found, mut whole) = (BTreeMap::from_iter(known.keys().map(|&(key, _)| (key, None))), BTreeMap::new());
+    let mut last_key = None;
     for ((key, version), known) in known {
-        if let Some(holders) = known.holders() {
+        let is_outdated = last_key.replace(key) == Some(key) && role_of(key) == Role::Input;
+        if let Some(holders) = known.holders().filter(|_| !is_outdated) {
             whole.entry(key).or_insert((version, holders, holdings.remove(&(key, version)).unwrap_or_default(), known));
         }
     }
