@@ -57,4 +57,4 @@ MEGABASES SEED` in an entry is that generator.
 | Speed and scale | [The tail of the full job](tail-of-the-full-job.md), [its first stages on 64 hosts](first-stages-on-64-hosts.md) and [on 240](first-stages-on-240-hosts.md), [the second on 64](second-stages-on-64-hosts.md) and [on 240](second-stages-on-240-hosts.md), [the third on 240](third-stages-on-240-hosts.md), [what is left of the tail](what-is-left-of-the-tail.md), [the final build on 64](final-build-on-64-hosts.md), [the records of the late steps](late-records.md), [Where the time goes](speed.md), [TLS](tls-cost.md), [packets](packets.md), [what one host does](ledger-of-a-host.md), [routing and buffers](routing.md), [the bytes before the pairs](bytes-before-pairs.md), [16 Gb on 240 hosts](sixteen-gigabases.md) and [a trace of it](trace-of-the-full-job.md), [its last runs](full-job.md), [counting while sending](counting-while-sending.md) and [in paced waves](paced-waves.md), [memory](memory.md), [the pool in which everything spills](pool.md), [fresh memory](fresh-memory.md), [the default assembly](default-assembly.md) and [its speed](default-speed.md), [1,000 nodes](thousand-nodes.md) and [the same on 500 hosts](a-thousand-hosts.md), [16 Gb of HiFi and Hi-C](hifi-and-hi-c-on-64-hosts.md), [400 hosts](separate-hosts.md), [64 after the redesigns](sixty-four-hosts.md), [16 Gb again](sixteen-gigabases-again.md) and [losses at the worst moments](losses-on-64-hosts.md), [slow hosts](slow-hosts.md) and [what 64 wait for](what-64-hosts-wait-for.md) and [what 240 do](what-240-hosts-wait-for.md), [the final measurements of each version](final-measurements.md) and [the first with pairs](first-with-pairs.md) |
 | For users | [Judging an assembly](evaluating.md), [files ready to submit](files-to-submit.md), [scaffolds](scaffolds.md), [mate pairs](mate-pairs.md), [never destroying a user's file](users-files.md), [folders that others can write to](shared-folders.md), [exit 0 with another sample's contigs](other-samples.md), [meeting under Slurm](slurm-rendezvous.md), [what `thresh plan` says](plan.md), [the progress line](progress.md), [estimating the genome](estimates.md), [finding the right peak](right-peak.md), [subgenomes or haplotypes](subgenomes-or-haplotypes.md), [releases and exit codes](releases.md) |
 | Slow and unequal hosts | [Copies behind the work](copies-behind-the-work.md), [shared scans](shared-scans.md), [unequal and unsteady hosts](unequal-hosts.md), [dealing by presence](dealing-by-presence.md), [the known waits](known-waits.md), [starting during ingest](starting-during-ingest.md), [what a lost host costs](cheap-losses.md) |
-| The code | [Old names and new](names.md), [an independent reading](code-review.md), [stages and checkpoints](stages.md), [roles and further stages](roles-and-stages.md), [tidying](tidying.md), [circles, names and sheets](circles-and-names.md), [CI in one pool](quick-ci.md), [a short manual](short-manual.md), [trying it, the packages and an upgrade](trying-the-manual.md) |
+| The code | [Old names and new](names.md), [an independent reading](code-review.md), [stages and checkpoints](stages.md), [roles and further stages](roles-and-stages.md), [deciding the roles once](roles-decided-once.md), [tidying](tidying.md), [circles, names and sheets](circles-and-names.md), [CI in one pool](quick-ci.md), [a short manual](short-manual.md), [trying it, the packages and an upgrade](trying-the-manual.md) |

@@ -56,4 +56,4 @@ These are the lacking probes for each thousand, with 2 Mb, 40x of pairs and 13x 
 | A variety of `haploid` 0.02% apart; of `cereal` 0.05%, 0.1% and 0.3% apart | 11; 9, 33, 80 | 11; 8, 31, 76 |
 
 The line is at 10. For the symbiont, 85% of those probes must be in five long reads. The price is one more pass over the short reads, and that a sample whose pairs have 1% of something else gets the shorter contigs, with a line in the log that says how to get the long ones.
-Assembling just the short reads that the contigs lack would give both, and would also keep a plasmid that is too small to be sampled. It has not been tried.
+Assembling just the short reads that the contigs lack would give both, and would also keep a plasmid that is too small to be sampled. [Their graph now serves for that](roles-decided-once.md#what-only-the-short-reads-have).
