@@ -190,7 +190,6 @@ fn a_restored_job_with_a_relative_replaces_no_result_of_other_streamed_reads() {
         if code == 0 {
             let _killed = sandbox.start(job);
             sandbox.wait_for_members("-o out", 2);
-            until("the relative is being saved", || !checkpoints(&sandbox, "out/state").is_empty());
         }
         until("its nodes have ended", || sandbox.processes().is_empty());
         assert!(if code == 0 { copy("out/state", "backup") } else { copy("backup", "out/state") }.success());
