@@ -54,8 +54,18 @@ These are 46 cases of sound contigs at 10x, with two to six chromosomes and no t
 
 It costs breaks. The real map, cut down to two and three chromosomes in contigs of 15 kb, went from 99% to 88% right.
 Part of that was needless. Against so high a background the flanks of a true join cannot stand out, and so it was refused however good its nearest contacts were.
-Such a join is now a last resort, if its flanks have half the contacts of a true one. That took 32 cases of long contigs from 85.1/85.0/2.98 to 86.7/86.2/2.50, and the real map from 82% to 91% right.
-Without that half, short contigs gained 4 points more, but a collapsed duplication fused two chromosomes.
+A genome of one chromosome showed that most. These are 24 such genomes of 1 to 20 Mb in contigs of 100 kb, and 24 of two whole chromosomes, of 13 to 60 Mb.
+
+| Rule | One chromosome: right | Two: fused |
+|---|---|---|
+| No background of telomeres | 88.3 | Not run |
+| Flanks that cannot stand out are a last resort, above 0.35 of a true join (`72c9541d`, with the next row's fit) | 76.0 | 8 |
+| That, and the usual background for a join with six times the gain by chance | 78.5 | 8 |
+| Only the latter, by the contacts within 15, 60 or 240 kb | 61.3 | 1 |
+| That, with 4.5 times; with 8 times or 0.55 of a true join | 73.1; 61.5 | 10; 6 |
+| **With 9 times, or with a fifth of a true join's contacts within 30 kb** | **78.8** | **1** |
+
+The wrong guess was that the share of a true join's gain tells telomeres. In the wide window that a small genome gets, they reach over 0.55. Only their closest contacts are few.
 Telomeres among the bases took 19 cases of long contigs from 82.9/82.4/12.48 to 92.1/91.9/2.01, together with the first bands.
 
 ## The window of the joins

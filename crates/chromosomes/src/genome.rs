@@ -8,6 +8,8 @@ use thresh_graph::{Contigs, IdRanges, SequenceBuf, page_ranges};
 use thresh_reads::{Batch, Labels};
 use thresh_rules::Options;
 use thresh_rules::chromosomes::Position;
+use thresh_rules::chromosomes::names::{Taken, Wishes};
+use thresh_rules::chromosomes::scaffolds::Writer;
 use thresh_rules::chromosomes::seeds::{Seeding, Site};
 use thresh_rules::format::Names;
 use thresh_shuffle::{BucketLayout, Record, RecordList};
@@ -147,6 +149,13 @@ impl Genome {
         let mut sequences = Vec::from_iter(located);
         sequences.reverse();
         Ok(sequences)
+    }
+
+    /// Gives the scaffolds names that none of these sequences has. The whole team must call this.
+    pub(crate) fn settle(&self, team: &Team, wishes: Wishes) -> Result<Writer> {
+        let taken_in = |page: usize| Ok(wishes.taken_by(self.pages[page].begun.get()?.iter().map(|it| it.0.as_str())));
+        let own = team.map(self.indices(), taken_in)?.into_iter().fold(Taken::default(), Taken::merge);
+        Ok(wishes.settle(team.all_reduce(own, Taken::merge)?))
     }
 
     /// Lends one of this node's pages, with the position of its first letter.

@@ -20,3 +20,32 @@ impl<T: Serialize + DeserializeOwned> Kept<T> {
         Ok(Compact::take(&mut &self.0.read()?[..]).0)
     }
 }
+
+/// Any number of values, which are kept in lists of a bounded length.
+pub(crate) struct Lists<T> {
+    full: Vec<Kept<Vec<T>>>,
+    last: Vec<T>,
+}
+
+impl<T: Serialize + DeserializeOwned> Lists<T> {
+    const LEN: usize = 1 << 12;
+
+    pub fn new() -> Self {
+        Self { full: Vec::new(), last: Vec::new() }
+    }
+
+    pub fn extend(&mut self, team: &Team, values: impl IntoIterator<Item = T>) -> Result<()> {
+        for value in values {
+            self.last.push(value);
+            if self.last.len() == Self::LEN {
+                self.full.push(Kept::new(team, &std::mem::take(&mut self.last))?);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, team: &Team) -> Result<Vec<Kept<Vec<T>>>> {
+        self.full.push(Kept::new(team, &self.last)?);
+        Ok(self.full)
+    }
+}

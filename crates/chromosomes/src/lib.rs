@@ -19,7 +19,7 @@
 //!
 //! All that grows with the input is in the pool, but for what one task holds. A region or the backbone takes about 100 bytes for each
 //! of its contacts, whose number is [bounded](thresh_rules::chromosomes::regions::Bounds). A home takes 28 bytes for each kilobase of its
-//! contigs, and a chromosome 2 MB, with 3 bytes for each of its contigs.
+//! contigs, and a chromosome 2 MB, with 3 bytes for each of its contigs. Along a relative, each of over 20 kb takes 50 more.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -32,17 +32,19 @@ mod pairs_file;
 mod relative;
 mod sections;
 mod seeds;
+mod sorted;
 mod text;
 
 use thresh_exchange::{Result, Team};
 use thresh_reads::Batch;
 use thresh_rules::Options;
 use thresh_rules::chromosomes::figures::Figures;
+use thresh_rules::chromosomes::names::Wishes;
 use thresh_rules::chromosomes::regions::Bounds;
 use thresh_rules::chromosomes::scaffolds::Evidence;
 
 pub use crate::genome::Genome;
-pub use crate::hic::Contacts;
+pub use crate::hic::{Contacts, Summary};
 use crate::lift::Lift;
 use crate::relative::Relative;
 use crate::sections::Sections;
@@ -89,11 +91,12 @@ pub enum Step {
 pub fn scaffold(team: &Team, contigs: &Genome, given: Given) -> Result<(Option<Scaffolds>, Figures)> {
     let Given { contacts, writes_contacts, relative, bounds, options, announce } = given;
     let mut figures = Figures { contig_bases: contigs.bases(), ..Figures::default() };
+    let copies = contacts.as_ref().map(|it| it.summary.copies);
     let contacts = contacts.map(|it| it.deliver(team, contigs, &mut figures, writes_contacts)).transpose()?;
     let relative = relative.map(|genome| Relative::compare(team, contigs, genome)).transpose()?;
     figures.kinship = relative.as_ref().map(|it| it.kinship);
-    figures.ordered_by = figures.evidence();
-    let Some(evidence) = figures.ordered_by else { return Ok((None, figures)) };
+    let copies = copies.or(relative.as_ref().map(|it| it.copies)).unwrap_or_default();
+    let Some(evidence) = figures.choose_evidence(copies) else { return Ok((None, figures)) };
 
     announce(Step::Order);
     let (ends, shown) = contacts.map(|it| (it.ends, it.shown)).unzip();
@@ -101,7 +104,12 @@ pub fn scaffold(team: &Team, contigs: &Genome, given: Given) -> Result<(Option<S
     let (ordered, relative) = (ends.map(order).transpose()?, relative.filter(|it| it.kinship.is_close()));
     figures.counted_ends = ordered.as_ref().map(|it| it.depth.ends);
     let sections = Sections::lay_out(team, contigs, ordered.as_ref(), relative.as_ref())?;
-    let writer = sections.name(options, evidence, relative.as_ref().map_or(&[], |it| &it.guides), &mut figures);
+    let guides = relative.as_ref().map_or(&[][..], |it| &it.guides);
+    if !figures.accept(sections.chromosomes(), guides, copies) {
+        return Ok((None, figures));
+    }
+    let writer = contigs.settle(team, Wishes::new(options, evidence, sections.chromosomes(), guides))?;
+    sections.note(&writer, &mut figures);
     let mut scaffolds = Scaffolds::spell(team, contigs, &sections, writer)?;
 
     let lift = Lift::new(team, contigs, &sections, shown.unwrap_or_default())?;

@@ -7,13 +7,15 @@ use thresh_rules::chromosomes::pairs_file::{COLUMNS, FIRST_LINES, Lifted};
 use thresh_rules::chromosomes::scaffolds::Writer;
 use thresh_shuffle::{Compact, Inbox, Record};
 
-use crate::kept::Kept;
+use crate::kept::{Kept, Lists};
+use crate::sorted::drain_in_order;
 
 /// This node's range of `contacts.pairs`.
 pub(crate) struct PairsFile {
     /// Only the first node has any of it.
     header: Vec<Kept<Vec<u8>>>,
-    tiles: Vec<Kept<Vec<[Lifted; 2]>>>,
+    /// The contacts, in order.
+    lists: Vec<Kept<Vec<[Lifted; 2]>>>,
 }
 
 impl PairsFile {
@@ -30,19 +32,19 @@ impl PairsFile {
             header.insert(0, Kept::new(team, &FIRST_LINES.to_vec())?);
             header.push(Kept::new(team, &COLUMNS.to_vec())?);
         }
-        let tiles = contacts.map(team, |bucket| {
-            let mut contacts = Vec::from_iter(bucket.records().map(|Compact::<[Lifted; 2]>(ends)| ends));
-            contacts.sort_unstable();
-            Kept::new(team, &contacts)
+        let tiles = team.map(contacts.non_empty(), |tile| {
+            let mut lists = Lists::new();
+            drain_in_order(team, (&contacts, tile), |&ends| ends, |ends| lists.extend(team, [ends]))?;
+            lists.finish(team)
         })?;
-        Ok(Self { header, tiles })
+        Ok(Self { header, lists: tiles.into_iter().flatten().collect() })
     }
 
     pub fn text<'a>(&'a self, team: &Team, writer: &'a Writer) -> Result<Text<'a>> {
-        Text::measured(team, self.header.len() + self.tiles.len(), |piece, out| {
+        Text::measured(team, self.header.len() + self.lists.len(), |piece, out| {
             match piece.checked_sub(self.header.len()) {
                 None => self.header[piece].get().map(|lines| out.extend(lines)),
-                Some(tile) => self.tiles[tile]
+                Some(list) => self.lists[list]
                     .get()
                     .map(|all| all.iter().for_each(|it| pairs_file::write_contact(writer, out, it))),
             }

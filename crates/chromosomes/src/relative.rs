@@ -6,7 +6,7 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::chromosomes::Position;
 use thresh_rules::chromosomes::picture::Picture;
 use thresh_rules::chromosomes::relative::{self, Guide, Kinship, Match, Shared};
-use thresh_rules::chromosomes::seeds::{Seeding, Site};
+use thresh_rules::chromosomes::seeds::{Copies, Seeding, Site};
 use thresh_shuffle::{Inbox, Record, together};
 
 use crate::genome::Genome;
@@ -15,6 +15,8 @@ use crate::seeds::{self, Sites};
 pub(crate) struct Relative {
     pub guides: Vec<Guide>,
     pub kinship: Kinship,
+    /// Those of the seeds of the contigs.
+    pub copies: Copies,
     /// The two sites of each shared seed, at the home of its contig.
     shared: Inbox,
     /// The same for those that the dot plot shows.
@@ -42,24 +44,25 @@ impl Relative {
         drop(relative);
         let layout = contigs.homes.layout(team, 2 * contigs.bases() / seeding.one_in as u64);
         let sample = Picture::sample_of_dots(contigs.bases());
-        let ([shared, dots], counts) = together(team, [layout; 2], |[channel, of_dots]| {
+        let ([shared, dots], [once, twice, in_guides, found]) = together(team, [layout; 2], |[channel, of_dots]| {
             let counts = channel.map(own.indices(), |bucket, outbox| {
                 let (own, theirs) = (Sites::take(&own, bucket)?, Sites::take(&theirs, bucket)?);
-                let mut counts = [own.unique().count() as u64, theirs.unique().count() as u64, 0];
+                let (is_in_guide, [once, twice]) = (|site: &Site| Guide::at(&guides, *site).is_some(), own.copies());
+                let mut counts = [once, twice, theirs.unique().filter(|it| is_in_guide(&it.1)).count() as u64, 0];
                 let mut dots = Vec::new();
                 for (key, here) in own.unique() {
-                    let Some(seed) = Shared::new(here, theirs.only(key)) else { continue };
+                    let Some(seed) = Shared::new(here, theirs.only(key).filter(is_in_guide)) else { continue };
                     let (home, sites) = (contigs.homes.bucket_of(here.centre()), [here.0, seed.there.0]);
                     outbox.send(home, &sites)?;
                     dots.extend((seed.is_found() && sample.has(sites)).then_some((home, sites)));
-                    counts[2] += u64::from(seed.is_found());
+                    counts[3] += u64::from(seed.is_found());
                 }
                 of_dots.with_outbox(|outbox| dots.iter().try_for_each(|(home, sites)| outbox.send(*home, sites)))?;
                 Ok(counts)
             })?;
-            Ok([0, 1, 2].map(|kind| counts.iter().map(|it| it[kind]).sum()))
+            Ok([0, 1, 2, 3].map(|kind| counts.iter().map(|it| it[kind]).sum()))
         })?;
-        Ok(Self { guides, kinship: Kinship(counts), shared, dots })
+        Ok(Self { guides, kinship: Kinship([once, in_guides, found]), copies: Copies([once, twice]), shared, dots })
     }
 
     /// Places all pieces of one of this node's homes. That can be done once.

@@ -1,26 +1,18 @@
 //! Brings the components of each chromosome together, and lays out the rows of all scaffolds.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::iter::repeat;
 
 use thresh_exchange::{Result, Team};
-use thresh_rules::Options;
 use thresh_rules::chromosomes::figures::Figures;
-use thresh_rules::chromosomes::relative::Guide;
-use thresh_rules::chromosomes::scaffolds::{Chromosome, Component, Evidence, Row, Section, Strands, Totals, Writer};
+use thresh_rules::chromosomes::scaffolds::{Chromosome, Component, Evidence, Matches, Row, Section, Totals, Writer};
 use thresh_shuffle::{BucketLayout, Compact, Inbox, Record, all_to_all};
 
 use crate::genome::Genome;
 use crate::hic::Ordered;
-use crate::kept::Kept;
+use crate::kept::{Kept, Lists};
 use crate::relative::Relative;
-
-/// Rows are kept in lists of so many.
-const LIST_ROWS: usize = 1 << 12;
-/// The components of a chromosome are sorted in runs of so many lists, each of so many. Merging holds one list of each run.
-const RUN_LISTS: usize = 1 << 6;
-const LIST_COMPONENTS: usize = 1 << 7;
+use crate::sorted::drain_in_order;
 
 type Rows = Kept<Vec<Row>>;
 
@@ -55,19 +47,22 @@ impl Sections {
                     None => unplaced.push(component),
                 }
             }
-            let (section, rows) = Section::of_unplaced(unplaced);
-            let lists = rows.chunks(LIST_ROWS).map(|rows| Kept::new(team, &rows.to_vec()));
-            Ok((chromosomes + rank * homes + home, (section, lists.collect::<Result<_>>()?)))
+            let ((section, rows), mut lists) = (Section::of_unplaced(unplaced), Lists::new());
+            lists.extend(team, rows)?;
+            Ok((chromosomes + rank * homes + home, (section, lists.finish(team)?)))
         })?;
         laid.extend(
             team.map(placed.non_empty(), |bucket| Ok((bucket * nodes + rank, chromosome(team, &placed, bucket)?)))?,
         );
         let sections = Vec::from_iter(laid.iter().map(|&(number, (section, _))| (number, section)));
-        let sections = BTreeMap::from_iter(team.all_gather(sections)?.into_iter().flatten());
-        let (chromosomes, numbers) = (sections.range(..chromosomes).count(), Vec::from_iter(sections.keys().copied()));
-        let place_of = |number| numbers.partition_point(|&it| it < number);
-        let own = laid.into_iter().flat_map(|(number, (_, lists))| repeat(place_of(number)).zip(lists)).collect();
-        let (all, mut before) = (Vec::from_iter(sections.into_values()), vec![Totals::default()]);
+        let mut sections = team.all_gather(sections)?.concat();
+        sections.sort_unstable_by_key(|it| it.0);
+        let (chromosomes, evidence) =
+            (sections.partition_point(|it| it.0 < chromosomes), ordered.map_or(Evidence::Relative, |_| Evidence::HiC));
+        sections[..chromosomes].sort_by_key(|it| it.1.rank(evidence));
+        let places = BTreeMap::from_iter(sections.iter().map(|it| it.0).zip(0..));
+        let own = laid.into_iter().flat_map(|(number, (_, lists))| repeat(places[&number]).zip(lists)).collect();
+        let (all, mut before) = (Vec::from_iter(sections.into_iter().map(|it| it.1)), vec![Totals::default()]);
         for (number, section) in all.iter().enumerate() {
             before.push(before[number]);
             before[number + 1] += section.totals;
@@ -75,11 +70,14 @@ impl Sections {
         Ok(Self { all, chromosomes, before, own })
     }
 
-    /// Names the scaffolds, and adds them to the figures.
-    pub fn name(&self, options: &Options, evidence: Evidence, guides: &[Guide], figures: &mut Figures) -> Writer {
-        let writer = Writer::new(options, evidence, &self.all[..self.chromosomes], guides);
-        figures.note_scaffolds(&writer, &self.all, self.chromosomes);
-        writer
+    /// Those that are chromosomes.
+    pub fn chromosomes(&self) -> &[Section] {
+        &self.all[..self.chromosomes]
+    }
+
+    /// Adds the scaffolds to the figures.
+    pub fn note(&self, writer: &Writer, figures: &mut Figures) {
+        figures.note_scaffolds(writer, &self.all, self.chromosomes);
     }
 
     /// What all scaffolds hold.
@@ -103,55 +101,13 @@ impl Sections {
 
 /// Empties the bucket of a chromosome, and lays it out without ever holding it whole.
 fn chromosome(team: &Team, placed: &Inbox, bucket: usize) -> Result<(Section, Vec<Rows>)> {
-    let mut strands = Strands::default();
-    placed.buckets().scan(bucket, |words| Compact::read_all(words).for_each(|Compact(it)| strands.add(&it)))?;
-    let (mut chromosome, mut runs, mut unsorted) = (Chromosome::new(strands), Vec::new(), Vec::new());
-    placed.buckets().drain(bucket, |words| {
-        for Compact(component) in Compact::read_all(words) {
-            unsorted.push(component);
-            if unsorted.len() == RUN_LISTS * LIST_COMPONENTS {
-                runs.push(Run::of(team, std::mem::take(&mut unsorted), &chromosome)?);
-            }
-        }
-        Ok(())
-    })?;
-    runs.push(Run::of(team, unsorted, &chromosome)?);
-    let (mut firsts, mut rows, mut lists) = (BTreeMap::new(), Vec::new(), Vec::new());
-    for (number, run) in runs.iter_mut().enumerate() {
-        firsts.extend(run.take_first()?.map(|it| (chromosome.key_of(&it), (number, it))));
-    }
-    while let Some((_, (number, component))) = firsts.pop_first() {
-        firsts.extend(runs[number].take_first()?.map(|it| (chromosome.key_of(&it), (number, it))));
-        rows.extend(chromosome.add(component));
-        if rows.len() == LIST_ROWS {
-            lists.push(Kept::new(team, &std::mem::take(&mut rows))?);
-        }
-    }
+    let mut matches = Matches::default();
+    placed.buckets().scan(bucket, |words| Compact::read_all(words).for_each(|Compact(it)| matches.add(&it)))?;
+    let (mut chromosome, mut rows) = (Chromosome::new(matches), Lists::new());
+    drain_in_order(team, (placed, bucket), chromosome.key_of(), |it| rows.extend(team, chromosome.add(it)))?;
     let (section, last) = chromosome.finish();
-    rows.extend(last);
-    lists.push(Kept::new(team, &rows)?);
-    Ok((section, lists))
-}
-
-/// Some components of a chromosome, from the last to the first.
-struct Run {
-    kept: Vec<Kept<Vec<Component>>>,
-    loaded: Vec<Component>,
-}
-
-impl Run {
-    fn of(team: &Team, mut components: Vec<Component>, chromosome: &Chromosome) -> Result<Self> {
-        components.sort_unstable_by_key(|it| Reverse(chromosome.key_of(it)));
-        let kept = components.chunks(LIST_COMPONENTS).map(|list| Kept::new(team, &list.to_vec()));
-        Ok(Self { kept: kept.collect::<Result<_>>()?, loaded: Vec::new() })
-    }
-
-    fn take_first(&mut self) -> Result<Option<Component>> {
-        if self.loaded.is_empty() {
-            self.loaded = self.kept.pop().map_or(Ok(Vec::new()), |list| list.get())?;
-        }
-        Ok(self.loaded.pop())
-    }
+    rows.extend(team, last)?;
+    Ok((section, rows.finish(team)?))
 }
 
 fn components(

@@ -7,7 +7,8 @@ use thresh_shuffle::{BucketLayout, Channel, Inbox, Record};
 
 use crate::genome::Genome;
 
-/// Stands for the sites of a seed that has several.
+/// These stand for the sites of a seed that has two, and of one that has more.
+const DOUBLED: u64 = u64::MAX - 1;
 const REPEATED: u64 = u64::MAX;
 /// A table is made for at most so many seeds. A larger bucket is mostly copies of a few.
 const MOST_EXPECTED: usize = 1 << 15;
@@ -36,7 +37,10 @@ impl Sites {
         sites.reserve(MOST_EXPECTED.min(inbox.buckets().words_in(bucket) / 2));
         inbox.buckets().drain(bucket, |words| {
             for [key, site] in <[u64; 2]>::read_all(words) {
-                sites.entry(key).and_modify(|known| *known = REPEATED).or_insert(site);
+                sites
+                    .entry(key)
+                    .and_modify(|known| *known = if *known < DOUBLED { DOUBLED } else { REPEATED })
+                    .or_insert(site);
             }
             Ok(())
         })?;
@@ -46,11 +50,18 @@ impl Sites {
     /// The site of a seed, if it has just one.
     #[inline]
     pub fn only(&self, key: u64) -> Option<Site> {
-        self.0.get(&key).filter(|&&site| site != REPEATED).map(|&site| Site(site))
+        self.0.get(&key).filter(|&&site| site < DOUBLED).map(|&site| Site(site))
     }
 
-    /// All such seeds, in no particular order.
+    /// The sites of those that have one, and of those that have two.
+    pub fn copies(&self) -> [u64; 2] {
+        self.0
+            .values()
+            .fold([0; 2], |[once, twice], &it| [once + u64::from(it < DOUBLED), twice + 2 * u64::from(it == DOUBLED)])
+    }
+
+    /// All seeds that have one, in no particular order.
     pub fn unique(&self) -> impl Iterator<Item = (u64, Site)> {
-        self.0.iter().filter(|it| *it.1 != REPEATED).map(|(&key, &site)| (key, Site(site)))
+        self.0.iter().filter(|it| *it.1 < DOUBLED).map(|(&key, &site)| (key, Site(site)))
     }
 }

@@ -64,6 +64,11 @@ impl Names {
         }
     }
 
+    /// Whether a name is of this form.
+    pub(crate) fn has(&self, name: &str) -> bool {
+        name.strip_prefix(&self.stem).is_some_and(|number| number.parse::<u64>().is_ok())
+    }
+
     /// Appends `before`, and then the name of the sequence at a position.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>, before: &[u8], position: u64) {

@@ -43,8 +43,10 @@ pub enum Code {
     UnusedHiC,
     /// Hi-C has given too few contacts.
     FewContacts,
-    /// The relative is too distant to be used.
+    /// The relative is too distant, too small or too broken to be used.
     DistantRelative,
+    /// The contigs that are to be ordered have two haplotypes.
+    BothHaplotypes,
     /// The contigs add up to much less than the genome.
     SmallAssembly,
     /// The contigs add up to much more than the genome.

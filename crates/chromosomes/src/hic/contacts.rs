@@ -11,7 +11,7 @@ use thresh_reads::Batch;
 use thresh_rules::chromosomes::contacts::{Hit, Ligation, PLACE_BITS, PairCounts, seeds_of_mate};
 use thresh_rules::chromosomes::figures::Figures;
 use thresh_rules::chromosomes::picture::Picture;
-use thresh_rules::chromosomes::seeds::{ReadLengths, ReadSeedings, Site};
+use thresh_rules::chromosomes::seeds::{Copies, ReadLengths, ReadSeedings, Site};
 use thresh_shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, all_to_all, together};
 
 use crate::Libraries;
@@ -21,10 +21,19 @@ use crate::seeds::{self, Sites};
 /// About so many seeds of a mate are hits.
 const HITS_PER_MATE: u64 = 3;
 
+/// What placing the pairs has shown.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Summary {
+    /// What has become of the pairs of each library.
+    libraries: Vec<PairCounts>,
+    /// Those of the seeds of the contigs.
+    pub(crate) copies: Copies,
+}
+
 /// One node's share of the distinct contacts of the libraries that can be used.
 pub struct Contacts {
-    /// What has become of the pairs of each library, on all nodes.
-    pub libraries: Vec<PairCounts>,
+    /// What all nodes have found.
+    pub summary: Summary,
     /// The two sites of each.
     lists: Vec<RecordList>,
 }
@@ -42,14 +51,15 @@ impl Contacts {
     pub fn place(team: &Team, contigs: &Genome, libraries: &Libraries) -> Result<Self> {
         let survey = Survey::of(team, libraries)?;
         let (ids, seedings) = (&MateIds::new(&survey), &survey.lengths.seedings());
-        let (libraries, ligations) = ligations(team, hits(team, contigs, libraries, ids, seedings)?, libraries, ids)?;
+        let (hits, copies) = hits(team, contigs, libraries, ids, seedings)?;
+        let (libraries, ligations) = ligations(team, hits, libraries, ids)?;
         let is_used = Vec::from_iter(libraries.iter().map(|it| it.verdict().is_ok()));
         let lists = team.map(ligations.non_empty(), |bucket| {
             let (pixels, mut words) = (one_in_each_pixel(&ligations, bucket, &is_used)?, Vec::new());
             pixels.values().for_each(|ligation| ligation.sites().map(|it| it.0).write(&mut words));
             Ok(RecordList::new(words, team.pool())?)
         })?;
-        Ok(Self { libraries, lists })
+        Ok(Self { summary: Summary { libraries, copies }, lists })
     }
 
     /// The number of the portions in which this node's share is saved.
@@ -65,12 +75,12 @@ impl Contacts {
     /// Takes the portions that `read` gives for some numbers. The team may have another size than the one that saved them.
     pub fn restore(
         team: &Team,
-        libraries: Vec<PairCounts>,
+        summary: Summary,
         numbers: Vec<usize>,
         read: impl Fn(usize) -> Result<Vec<u8>> + Sync,
     ) -> Result<Self> {
         let list = |number| Ok(RecordList::new(read(number)?.as_chunks().0.to_vec(), team.pool())?);
-        Ok(Self { libraries, lists: team.map(numbers, list)? })
+        Ok(Self { summary, lists: team.map(numbers, list)? })
     }
 
     /// Also counts them in the figures. The whole team must call this.
@@ -81,8 +91,8 @@ impl Contacts {
         figures: &mut Figures,
         are_all_shown: bool,
     ) -> Result<Delivered> {
-        let (distant, mut shown) = (self.libraries.iter().map(|it| it.distant).sum::<u64>(), Vec::new());
-        figures.libraries = self.libraries;
+        let (distant, mut shown) = (self.summary.libraries.iter().map(|it| it.distant).sum::<u64>(), Vec::new());
+        figures.libraries = self.summary.libraries;
         let sample = Picture::sample_of_contacts(figures);
         let ([ends], [count]) = together(team, [contigs.homes.layout(team, 4 * distant)], |[channel]| {
             let lists = channel.map(self.lists, |list, outbox| {
@@ -182,7 +192,14 @@ impl MateIds {
 }
 
 /// Looks up the seeds of all mates. Gives the id and a hit of a mate for each that is found, in the bucket of its pair.
-fn hits(team: &Team, contigs: &Genome, libraries: &Libraries, ids: &MateIds, seedings: &ReadSeedings) -> Result<Inbox> {
+/// Also gives the copies of the seeds of the contigs.
+fn hits(
+    team: &Team,
+    contigs: &Genome,
+    libraries: &Libraries,
+    ids: &MateIds,
+    seedings: &ReadSeedings,
+) -> Result<(Inbox, Copies)> {
     let mates = libraries.totals.iter().map(|it| it[0]).sum::<u64>();
     let seeds = seedings.all().iter().map(|it| contigs.bases() / it.one_in as u64).sum();
     let ([index, asked], []) = together(team, [seeds::layout(team, seeds); 2], |[index, asked]| {
@@ -193,18 +210,22 @@ fn hits(team: &Team, contigs: &Genome, libraries: &Libraries, ids: &MateIds, see
         .map(|()| [])
     })?;
     let layout = BucketLayout::for_words(team, 2 * HITS_PER_MATE * mates);
-    let (_, hits) = all_to_all(team, layout, index.indices(), |bucket, outbox| {
-        let sites = Sites::take(&index, bucket)?;
-        asked.buckets().drain(bucket, |words| {
-            for [key, question] in <[u64; 2]>::read_all(words) {
-                let Some(site) = sites.only(key) else { continue };
-                let (mate, in_mate) = (question >> PLACE_BITS, Site(question & ((1 << PLACE_BITS) - 1)));
-                outbox.send_by_hash(mix(mate / 2), &[mate, Hit::new(in_mate, site).0])?;
-            }
-            Ok(())
-        })
+    let ([hits], copies) = together(team, [layout], |[hits]| {
+        let copies = hits.map(index.indices(), |bucket, outbox| {
+            let sites = Sites::take(&index, bucket)?;
+            asked.buckets().drain(bucket, |words| {
+                for [key, question] in <[u64; 2]>::read_all(words) {
+                    let Some(site) = sites.only(key) else { continue };
+                    let (mate, in_mate) = (question >> PLACE_BITS, Site(question & ((1 << PLACE_BITS) - 1)));
+                    outbox.send_by_hash(mix(mate / 2), &[mate, Hit::new(in_mate, site).0])?;
+                }
+                Ok(())
+            })?;
+            Ok(sites.copies())
+        })?;
+        Ok([0, 1].map(|kind| copies.iter().map(|it| it[kind]).sum()))
     })?;
-    Ok(hits)
+    Ok((hits, Copies(copies)))
 }
 
 fn ask(batch: &Batch, first_id: u64, seedings: &ReadSeedings, outbox: &mut Outbox) -> Result<()> {

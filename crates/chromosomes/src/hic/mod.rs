@@ -11,7 +11,7 @@ use thresh_rules::chromosomes::pieces::{Depth, Piece};
 use thresh_rules::chromosomes::regions::{Bounds, GROWING_ROUNDS};
 use thresh_shuffle::Inbox;
 
-pub use self::contacts::Contacts;
+pub use self::contacts::{Contacts, Summary};
 use self::pieces::Pieces;
 use self::regions::Problem;
 use crate::genome::Genome;

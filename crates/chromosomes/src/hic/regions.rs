@@ -100,15 +100,25 @@ impl Problem<'_> {
         Ok((Ordered { homes, chromosomes: chromosomes.count(), depth: self.depth }, next))
     }
 
+    /// About the most that a region takes.
+    fn region_bytes(&self) -> u64 {
+        self.bounds.region_ends.min(self.depth.ends) * BYTES_PER_CONTACT as u64
+    }
+
     /// Brings the pieces of each region, and the contacts among them, to a bucket of its own.
     fn gather(&self, regions: &OfPieces<u64>) -> Result<[Inbox; 2]> {
-        let (team, ends, nodes) = (self.team, &self.pieces.ends, self.team.size());
+        let (team, ends) = (self.team, &self.pieces.ends);
+        // The least memory of a host allows only for the Hi-C that it has named.
+        let (pools, needed) = (team.capacities(), self.region_bytes());
+        let least = pools[team.roomiest()].pool_bytes.min(needed);
+        let ranks = Vec::from_iter((0..team.size()).filter(|&rank| pools[rank].pool_bytes >= least));
+        let nodes = ranks.len();
         let offered = self.along_links(regions, |[here, there], _, region, outbox| match here < there {
             true => outbox.send(ends.bucket_of(there), &[there, here, region]),
             false => Ok(()),
         })?;
         let layout = BucketLayout::with_buckets(team, (self.bounds.regions(self.depth) as usize).div_ceil(nodes));
-        let bucket_of = |region: u64| layout.bucket_id(region as usize % nodes, region as usize / nodes);
+        let bucket_of = |region: u64| layout.bucket_id(ranks[region as usize % nodes], region as usize / nodes);
         let (inboxes, []) = together(team, [layout; 2], |[members, contacts]| {
             contacts.map(self.homes(), |home, outbox| {
                 let (pieces, regions) = (self.pieces.homes[home].pieces.get()?, regions[home].get()?);
@@ -133,8 +143,7 @@ impl Problem<'_> {
     fn order_regions(&self, [members, contacts]: [Inbox; 2], is_rough: bool) -> Result<(OfPieces<Seat>, Backbone)> {
         let (team, waiting) = (self.team, Mutex::new(members.non_empty()));
         // Each thread takes far more memory here than in other steps, so a small pool is shared by fewer.
-        let most_bytes = self.bounds.region_ends.min(self.depth.ends) * BYTES_PER_CONTACT as u64;
-        let workers = (team.pool().limit() / most_bytes.max(1)).clamp(1, team.threads() as u64);
+        let workers = (team.pool().limit() / self.region_bytes().max(1)).clamp(1, team.threads() as u64);
         let (scaffolds, seated) = all_to_all(team, self.layout_of_homes(), (0..workers).collect(), |_, outbox| {
             let mut scaffolds = Vec::new();
             while let Some(bucket) = { waiting.lock().pop() } {

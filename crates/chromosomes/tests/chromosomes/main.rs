@@ -54,7 +54,7 @@ fn on_team(
         let contacts = (!given.libraries.is_empty()).then(|| {
             let placed = Contacts::place(team, &contigs, &libraries).unwrap();
             let numbers = (0..placed.portions()).rev().collect();
-            Contacts::restore(team, placed.libraries.clone(), numbers, |it| placed.portion(it)).unwrap()
+            Contacts::restore(team, placed.summary.clone(), numbers, |it| placed.portion(it)).unwrap()
         });
         let relative = given.relative.as_ref().map(|records| genome(team, records, 70_001 * nodes));
         let given =
@@ -438,4 +438,127 @@ fn a_false_join_of_an_earlier_scaffolder_is_cut_at_its_gap_which_is_left_out() {
             !result.texts.unwrap()[0].split(|&it| it == b'\n').any(|it| !it.starts_with(b">") && it.contains(&b'N'))
         );
     }
+}
+
+/// A chromosome, and two places in kilobases. The greater comes first for the other strand.
+type Stretch = (usize, usize, usize);
+
+/// A sample whose contigs are made of these stretches of its chromosomes.
+fn rearranged(seed: u64, lens: &[usize], contigs: &[(&str, &[Stretch])]) -> Sample {
+    let mut sample = Sample::new(seed, lens, 1_000_000..1_000_001);
+    let letters = |&(chromosome, start, end): &Stretch| {
+        let letters = &sample.chromosomes[chromosome][1000 * start.min(end)..1000 * start.max(end)];
+        if start < end { letters.to_vec() } else { other_strand(letters) }
+    };
+    sample.contigs =
+        contigs.iter().map(|(name, parts)| (name.to_string(), parts.iter().flat_map(letters).collect())).collect();
+    sample
+}
+
+fn unlike_relative(result: &Chromosomes) -> Vec<String> {
+    doubts(result, "unlike-relative").into_iter().map(|it| it[3].clone()).collect()
+}
+
+#[test]
+fn a_contig_whose_parts_lie_apart_in_one_chromosome_of_the_relative_is_listed() {
+    let contigs: [(_, &[_]); 4] = [
+        ("ends", &[(0, 0, 300), (0, 900, 1200)]),
+        ("middle", &[(0, 300, 900)]),
+        ("moved", &[(1, 0, 200), (1, 500, 550), (1, 200, 500), (1, 550, 1000)]),
+        ("lacks-a-nest", &[(2, 0, 200), (2, 280, 500)]),
+    ];
+    let mut sample = rearranged(27, &[1_200_000, 1_000_000, 500_000], &contigs);
+    let relative = sample.relative(0.01);
+    assert_eq!(unlike_relative(&ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL)), ["ends", "moved"]);
+}
+
+#[test]
+fn an_inversion_within_a_contig_does_not_turn_it() {
+    let contigs: [(_, &[_]); 2] = [("left", &[(0, 0, 200)]), ("long", &[(0, 200, 520), (0, 880, 520), (0, 880, 1200)])];
+    let mut sample = rearranged(28, &[1_200_000], &contigs);
+    let relative = sample.relative(0.01);
+    let result = ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL);
+    assert!(scaffolds(&sample, &result)[0].1.iter().all(|it| !it.2) && unlike_relative(&result) == ["long"]);
+}
+
+#[test]
+fn contigs_that_hic_turns_or_moves_against_the_relative_are_listed() {
+    let mut sample = Sample::new(29, &[800_000; 2], 100_000..100_001);
+    let (library, mut relative) = (sample.hic(50_000), sample.relative(0.01));
+    let turned = other_strand(&relative[0].1[300_000..400_000]);
+    relative[0].1[300_000..400_000].copy_from_slice(&turned);
+    relative[1].1[100_000..600_000].rotate_left(100_000);
+    let listed = unlike_relative(&ordered(&sample, vec![library], Some(relative), Bounds::USUAL));
+    let origins = listed.iter().map(|name| &sample.origins[name][0]).map(|it| (it.chromosome, it.bases.start));
+    assert_eq!(BTreeSet::from_iter(origins), [(0, 300_000), (1, 100_000)].into());
+}
+
+fn the_warning(result: &Chromosomes) -> Code {
+    let warnings = result.figures.warnings(&["a".into()], "b");
+    assert!(result.texts.is_none() && !result.figures.uses_relative() && warnings.len() == 1, "{warnings:?}");
+    warnings[0].code
+}
+
+#[test]
+fn a_relative_that_orders_next_to_nothing_is_not_used() {
+    let sample = Sample::new(30, &[1_000_000, 1_000_000, 130_000], 130_000..130_001);
+    let draft = |len| {
+        Vec::from_iter(sample.chromosomes.concat().chunks(len).zip(0..).map(|(it, at)| (format!("s{at}"), it.to_vec())))
+    };
+    for relative in [vec![("plastid".to_owned(), sample.chromosomes[2].clone())], draft(60), draft(1000)] {
+        assert_eq!(the_warning(&ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL)), Code::DistantRelative);
+    }
+}
+
+#[test]
+fn contigs_that_have_both_haplotypes_are_refused() {
+    for (heterozygosity, has_hic) in [(0.002, true), (0.0, false), (0.01, false)] {
+        let mut sample = Sample::new(31, &[500_000; 2], 100_000..100_001);
+        let (libraries, relative) =
+            (Vec::from_iter(has_hic.then(|| sample.hic(20_000))), sample.relative(heterozygosity / 2.0));
+        let haplotypes = [sample.relative(heterozygosity / 2.0), sample.relative(heterozygosity / 2.0)].concat();
+        let contigs = haplotypes.iter().flat_map(|it| it.1.chunks(100_000)).zip(0..);
+        sample.contigs = contigs.map(|(it, number)| (format!("h{number}"), it.to_vec())).collect();
+        assert_eq!(the_warning(&ordered(&sample, libraries, Some(relative), Bounds::USUAL)), Code::BothHaplotypes);
+    }
+}
+
+#[test]
+fn no_scaffold_has_the_name_of_a_contig_or_of_a_comment_and_names_stay_text() {
+    let contigs: [(_, &[_]); 5] = [
+        ("one", &[(0, 0, 100)]),
+        ("one_like", &[(1, 0, 100)]),
+        ("=1+1", &[(2, 0, 60), (2, 100, 60)]),
+        ("ctg_scf1", &[(3, 0, 100)]),
+        ("ctg_scf5_new", &[(4, 0, 100)]),
+    ];
+    let mut sample = rearranged(32, &[100_000; 5], &contigs);
+    let names = ["one", "#two", "@three", "ctg_scf5_new_new"].map(str::to_owned);
+    let relative = names.into_iter().zip(sample.relative(0.01).into_iter().map(|it| it.1)).collect();
+    let result = ordered(&sample, Vec::new(), Some(relative), Bounds::USUAL);
+    let names = Vec::from_iter(scaffolds(&sample, &result).into_iter().map(|it| it.0));
+    assert_eq!(names, ["one_like_like", "_two", "@three", "ctg_scf5_new_new_like", "ctg_scf5_new_new"]);
+    assert_eq!(Vec::from_iter(doubts(&result, "").iter().map(|it| [&*it[0], &*it[3]])), [["'@three", "'=1+1"]]);
+}
+
+#[test]
+fn a_crumb_does_not_take_the_name_of_a_chromosome() {
+    let mut sample = Sample::new(33, &[900_000, 10_000], 900_000..900_001);
+    let (mut relative, mut library) = (sample.relative(0.003), sample.pairs(300, 0.0, 1000.0..5000.0));
+    let tail = relative[0].1.split_off(600_000);
+    relative[1].1.extend(tail);
+    sample.chromosomes.pop();
+    library.extend(sample.hic(20_000));
+    let result = ordered(&sample, vec![library], Some(relative), Bounds::USUAL);
+    assert_eq!(Vec::from_iter(scaffolds(&sample, &result).iter().map(|it| &it.0)), ["chr1", "ctg_scf2"]);
+}
+
+#[test]
+fn the_chromosomes_of_hic_are_longest_first_with_their_gaps() {
+    let mut sample = Sample::new(34, &[600_000, 599_000], 20_000..20_001);
+    sample.contigs.retain(|(name, _)| sample.origins[name][0].chromosome == 1);
+    sample.contigs.push(("whole".to_owned(), sample.chromosomes[0].clone()));
+    let library = sample.hic(40_000);
+    let found = ordered(&sample, vec![library], None, Bounds::USUAL).figures.chromosomes;
+    assert!(found[0].totals.letters > 600_000 && found[1].totals.letters == 600_000, "{found:?}");
 }

@@ -91,7 +91,7 @@ fn contacts(stages: &Context, contigs: &Genome, lanes: &[usize], key: u64) -> Re
         hic.scan(|| (), |(), number, batch| visit(library_of(number).expect("it is of Hi-C"), number, batch)).map(drop)
     };
     let contacts = Contacts::place(team, contigs, &Libraries { totals, scan })?;
-    slot.save(&contacts.libraries, contacts.portions(), |index| contacts.portion(index))?;
+    slot.save(&contacts.summary, contacts.portions(), |index| contacts.portion(index))?;
     Ok(contacts)
 }
 

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use thresh_dna::base_of;
 use thresh_rules::chromosomes::Position;
 use thresh_rules::chromosomes::outline::Outline;
-use thresh_rules::chromosomes::seeds::{Seeding, Site};
+use thresh_rules::chromosomes::seeds::{Copies, Seeding, Site};
 use thresh_rules::hifi::END_BASES;
 
 use crate::Record;
@@ -47,8 +47,8 @@ impl Genome {
         self.sequences.partition_point(|it| it.1.end <= position)
     }
 
-    /// The site of each seed that has just one, by its key.
-    pub fn unique_seeds(&self, seedings: &BTreeSet<Seeding>) -> HashMap<u64, Site> {
+    /// The site of each seed that has just one, by its key. Also gives the copies of all.
+    pub fn unique_seeds(&self, seedings: &BTreeSet<Seeding>) -> (HashMap<u64, Site>, Copies) {
         let mut sites = HashMap::default();
         for (seeding, (_, Range { start, end })) in seedings.iter().flat_map(|it| repeat(it).zip(&self.sequences)) {
             let mut first = *start;
@@ -62,12 +62,13 @@ impl Genome {
                     1,
                     |at| words[at],
                     |seed| {
-                        sites.entry(seed.key).and_modify(|site| *site = None).or_insert(Some(Site::of(seed, first)));
+                        sites.entry(seed.key).or_insert((Site::of(seed, first), 0_u64)).1 += 1;
                     },
                 );
                 first += stretch.len() as u64 + 1;
             }
         }
-        sites.into_iter().filter_map(|(key, site)| Some((key, site?))).collect()
+        let copies = Copies([1, 2].map(|count| count * sites.values().filter(|it| it.1 == count).count() as u64));
+        (sites.into_iter().filter(|it| it.1.1 == 1).map(|(key, (site, _))| (key, site)).collect(), copies)
     }
 }

@@ -10,20 +10,25 @@ use thresh_rules::chromosomes::outline::Outline;
 use thresh_rules::chromosomes::pieces::{Depth, Piece};
 use thresh_rules::chromosomes::profile::{Counts, Densities};
 use thresh_rules::chromosomes::regions::{Backbone, Bounds, GROWING_ROUNDS, Votes, order_region};
-use thresh_rules::chromosomes::seeds::{ReadLengths, Seeding, Site};
+use thresh_rules::chromosomes::seeds::{Copies, ReadLengths, Seeding, Site};
 use thresh_rules::chromosomes::{Contact, Distances};
 
 use super::genome::Genome;
 
-/// Gives the contacts of the libraries that can be used, and counts them in the figures.
-pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut Figures) -> Vec<Ligation> {
+/// Gives the contacts of the libraries that can be used, and counts them in the figures. Also gives the copies of
+/// their seeds in the contigs.
+pub(super) fn contacts(
+    genome: &Genome,
+    libraries: &[Vec<Batch>],
+    figures: &mut Figures,
+) -> (Vec<Ligation>, Option<Copies>) {
     if libraries.is_empty() {
-        return Vec::new();
+        return (Vec::new(), None);
     }
     let mut lengths = ReadLengths::default();
     libraries.iter().flatten().flat_map(Batch::pairs).for_each(|pair| lengths.add(pair.map(|mate| mate.len())));
     let seedings = lengths.seedings();
-    let (sites, mut contacts) = (genome.unique_seeds(&seedings.all().iter().copied().collect()), Vec::new());
+    let ((sites, copies), mut contacts) = (genome.unique_seeds(&seedings.all().iter().copied().collect()), Vec::new());
     let first_hit = |mate: PackedRead, seeding: Seeding| {
         let mut seeds = Vec::new();
         mate.stretches().for_each(|it| seeds_of_mate(seeding, it, |at| mate.word(at), |seed| seeds.push(seed)));
@@ -44,7 +49,7 @@ pub(super) fn contacts(genome: &Genome, libraries: &[Vec<Batch>], figures: &mut 
     contacts.sort_unstable();
     contacts.dedup_by_key(|it| it.0);
     figures.contacts = contacts.len() as u64;
-    contacts.into_iter().map(|it| it.1).collect()
+    (contacts.into_iter().map(|it| it.1).collect(), Some(copies))
 }
 
 /// A piece, with its seat if it has one.

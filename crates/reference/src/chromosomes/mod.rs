@@ -7,6 +7,7 @@ use thresh_rules::Options;
 use thresh_rules::agp::AGP_HEADER;
 use thresh_rules::chromosomes::contacts::Ligation;
 use thresh_rules::chromosomes::figures::Figures;
+use thresh_rules::chromosomes::names::Wishes;
 use thresh_rules::chromosomes::pairs_file::{self, COLUMNS, FIRST_LINES, Lifted};
 use thresh_rules::chromosomes::picture::Picture;
 use thresh_rules::chromosomes::regions::Bounds;
@@ -14,7 +15,7 @@ use thresh_rules::chromosomes::relative::{self, Guide, Kinship, Shared};
 use thresh_rules::chromosomes::scaffolds::{
     Component, DOUBTS_HEADER, Evidence, GAP, Row, Section, Totals, Writer, complement,
 };
-use thresh_rules::chromosomes::seeds::Seeding;
+use thresh_rules::chromosomes::seeds::{Copies, Seeding};
 
 use self::genome::Genome;
 pub use self::hic::order as order_by_contacts;
@@ -46,11 +47,13 @@ pub(crate) fn of_contigs(fasta: &[u8], given: &Given, options: &Options) -> Opti
 pub fn scaffold(contigs: &[Record], given: &Given, bounds: Bounds, options: &Options) -> Chromosomes {
     let genome = Genome::new(contigs);
     let mut figures = Figures { contig_bases: genome.letters.len() as u64, ..Figures::default() };
-    let contacts = hic::contacts(&genome, &given.libraries, &mut figures);
+    let (contacts, copies) = hic::contacts(&genome, &given.libraries, &mut figures);
     let relative = given.relative.as_ref().map(|records| Relative::compare(&genome, &Genome::new(records)));
     figures.kinship = relative.as_ref().map(|it| it.kinship);
-    figures.ordered_by = figures.evidence();
-    let Some(evidence) = figures.ordered_by else { return Chromosomes { texts: None, contacts: None, figures } };
+    let copies = copies.or(relative.as_ref().map(|it| it.copies)).unwrap_or_default();
+    let Some(evidence) = figures.choose_evidence(copies) else {
+        return Chromosomes { texts: None, contacts: None, figures };
+    };
 
     let relative = relative.filter(|it| it.kinship.is_close()).unwrap_or_default();
     let (pieces, count): (Vec<_>, _) = match evidence {
@@ -75,9 +78,17 @@ pub fn scaffold(contigs: &[Record], given: &Given, bounds: Bounds, options: &Opt
         let list = seat.map_or(&mut unplaced, |seat| &mut chromosomes[seat.scaffold as usize]);
         list.push(Component { name, contig, bases: bases.start..bases.end - gap, gap, seat, in_relative });
     }
-    let laid = chromosomes.into_iter().map(Section::of_chromosome).chain([Section::of_unplaced(unplaced)]);
-    let (sections, rows): (Vec<Section>, Vec<Vec<Row>>) = laid.unzip();
-    let writer = Writer::new(options, evidence, &sections[..count], &relative.guides);
+    let mut laid = Vec::from_iter(chromosomes.into_iter().filter(|it| !it.is_empty()).map(Section::of_chromosome));
+    laid.sort_by_key(|it| it.0.rank(evidence));
+    let count = laid.len();
+    let (sections, rows): (Vec<Section>, Vec<Vec<Row>>) =
+        laid.into_iter().chain([Section::of_unplaced(unplaced)]).unzip();
+    if !figures.accept(&sections[..count], &relative.guides, copies) {
+        return Chromosomes { texts: None, contacts: None, figures };
+    }
+    let wishes = Wishes::new(options, evidence, &sections[..count], &relative.guides);
+    let taken = wishes.taken_by(genome.sequences.iter().map(|it| it.0.as_str()));
+    let writer = wishes.settle(taken);
     figures.note_scaffolds(&writer, &sections, count);
     let (mut before, mut all_rows) = (Totals::default(), Vec::new());
     for (section, rows) in sections.iter().zip(rows) {
@@ -126,19 +137,23 @@ struct Relative {
     /// In the order of their sites in the contigs.
     shared: Vec<Shared>,
     kinship: Kinship,
+    copies: Copies,
 }
 
 impl Relative {
     fn compare(contigs: &Genome, relative: &Genome) -> Self {
-        let [own, theirs] = [contigs, relative].map(|genome| genome.unique_seeds(&[Seeding::for_relative()].into()));
+        let [(own, copies), (mut theirs, _)] =
+            [contigs, relative].map(|genome| genome.unique_seeds(&[Seeding::for_relative()].into()));
+        let guides = relative.sequences.iter().cloned().map(|(name, bases)| Guide { name, bases });
+        let is_long = |it: &Guide| Guide::is_long_enough(it.bases.end - it.bases.start, relative.letters.len() as u64);
+        let guides = Vec::from_iter(guides.filter(is_long));
+        theirs.retain(|_, site| Guide::at(&guides, *site).is_some());
         let mut shared =
             Vec::from_iter(own.iter().filter_map(|(key, &here)| Shared::new(here, theirs.get(key).copied())));
         shared.sort_unstable();
-        let guides = relative.sequences.iter().cloned().map(|(name, bases)| Guide { name, bases });
-        let is_long = |it: &Guide| Guide::is_long_enough(it.bases.end - it.bases.start, relative.letters.len() as u64);
         let found = shared.iter().filter(|it| it.is_found()).count();
         let kinship = Kinship([own.len(), theirs.len(), found].map(|it| it as u64));
-        Self { guides: guides.filter(is_long).collect(), shared, kinship }
+        Self { guides, shared, kinship, copies }
     }
 }
 

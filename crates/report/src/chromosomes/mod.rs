@@ -59,16 +59,16 @@ pub struct HiCLibrary {
 pub struct Relative {
     /// Its file.
     pub path: String,
-    /// Whether it is close enough to be used.
+    /// Whether it is used.
     pub used: bool,
-    /// The share of the unique k-mers of the smaller genome that the other has too.
+    /// The share of the unique k-mers of the contigs that it has too.
     pub shared_kmers: f64,
 }
 
 impl Chromosomes {
     /// Takes the figures, the files of each library, and the path of any relative.
     pub fn new(figures: Figures, files: Vec<Vec<String>>, relative: Option<String>) -> Self {
-        let placed_bases = figures.placed_bases();
+        let (placed_bases, used) = (figures.placed_bases(), figures.uses_relative());
         let Figures {
             ordered_by,
             contig_bases,
@@ -83,8 +83,7 @@ impl Chromosomes {
         } = figures;
         let library = |(files, counts): (_, PairCounts)| HiCLibrary { files, used: counts.verdict().is_ok(), counts };
         let hic = files.into_iter().zip(libraries).map(library).collect();
-        let relative =
-            relative.zip(kinship).map(|(path, it)| Relative { path, used: it.is_close(), shared_kmers: it.shared() });
+        let relative = relative.zip(kinship).map(|(path, it)| Relative { path, used, shared_kmers: it.shared() });
         Self { ordered_by, hic, contacts, relative, contig_bases, placed_bases, totals, longest, contact_map, dot_plot }
     }
 

@@ -100,6 +100,11 @@ impl Decay {
         pairs_across(lens, lens[0] + lens[1]).map(|(class, _, pairs)| self.0[class] * pairs).sum()
     }
 
+    /// Those of them within a distance, if both are longer.
+    pub fn contacts_within(&self, distance: i64) -> f64 {
+        pairs_across([distance; 2], distance).map(|(class, _, pairs)| self.0[class] * pairs).sum()
+    }
+
     /// The gain of a true join between sequences of these lengths, and that of contacts at a rate of one.
     pub fn across(&self, lens: [i64; 2], window: Window) -> [f64; 2] {
         pairs_across(lens, window.width).fold([0.0; 2], |sums, (class, middle, pairs)| {

@@ -6,8 +6,9 @@ use super::contacts::PairCounts;
 use super::picture::{Axis, MOST_CONTACTS, Picture, SIDE};
 use super::pieces::{AMPLE_CONTACTS_PER_MB, Depth};
 use super::regions::Sample;
-use super::relative::{Guide, Kinship};
+use super::relative::{Guide, Kinship, LEAST_SHARED_PERCENT};
 use super::scaffolds::{Evidence, Section, Totals, Writer};
+use super::seeds::Copies;
 use crate::warning::{Code, Warning};
 
 /// No more scaffolds than this are listed.
@@ -30,6 +31,10 @@ pub struct Figures {
     pub contacts: u64,
     /// Those of their ends that [count](super::profile), once that is known.
     pub counted_ends: Option<u64>,
+    /// Whether the contigs have two haplotypes that the evidence cannot keep apart.
+    pub has_both_haplotypes: bool,
+    /// The bases that a relative has placed, if that is why it is not used.
+    pub placed_in_vain: Option<u64>,
     /// How close the relative is, if one was given.
     pub kinship: Option<Kinship>,
     /// What all scaffolds hold.
@@ -66,12 +71,37 @@ impl Figures {
     }
 
     /// Chooses the evidence, once the contacts and the kinship are known. A relative does not stand in for Hi-C that has failed,
-    /// since its structure would then pass for the sample's own.
-    pub fn evidence(&self) -> Option<Evidence> {
-        match self.libraries.is_empty() {
+    /// since its structure would then pass for the sample's own. The copies are of the seeds of any Hi-C, or else of the relative's.
+    pub fn choose_evidence(&mut self, copies: Copies) -> Option<Evidence> {
+        self.has_both_haplotypes = copies.hide_each_other();
+        self.ordered_by = match self.libraries.is_empty() {
+            _ if self.has_both_haplotypes => None,
             true => self.kinship.filter(|it| it.is_close()).map(|_| Evidence::Relative),
             false => self.has_contacts().then_some(Evidence::HiC),
+        };
+        self.ordered_by
+    }
+
+    /// Says whether the chromosomes are kept. Those of a relative are not if it has laid two haplotypes into each, or has ordered
+    /// next to nothing. Contigs that are whole chromosomes need no join.
+    pub fn accept(&mut self, chromosomes: &[Section], guides: &[Guide], copies: Copies) -> bool {
+        if self.ordered_by == Some(Evidence::Relative) {
+            let matches = || chromosomes.iter().filter_map(|it| it.guide);
+            let room: u64 = matches().map(|(guide, _)| guides[guide].bases.end - guides[guide].bases.start).sum();
+            let (placed, laid): (u64, u64) =
+                (matches().map(|it| it.1).sum(), chromosomes.iter().map(|it| it.totals.bases()).sum());
+            let least_percent =
+                if chromosomes.iter().any(|it| it.totals.joins > 0) { LEAST_SHARED_PERCENT } else { 50 };
+            self.has_both_haplotypes = copies.are_doubled() && 2 * laid > 3 * room;
+            self.placed_in_vain = (100 * placed < least_percent * self.contig_bases).then_some(placed);
+            self.ordered_by.take_if(|_| self.has_both_haplotypes || self.placed_in_vain.is_some());
         }
+        self.ordered_by.is_some()
+    }
+
+    /// Whether a relative has ordered the contigs, or could name the chromosomes of Hi-C.
+    pub fn uses_relative(&self) -> bool {
+        self.kinship.is_some_and(Kinship::is_close) && self.placed_in_vain.is_none() && !self.has_both_haplotypes
     }
 
     /// Takes the sections of the whole file, of which so many are chromosomes.
@@ -94,6 +124,12 @@ impl Figures {
 
     /// Says what could not be used. It takes what messages call each library, and the relative.
     pub fn warnings(&self, libraries: &[String], relative: &str) -> Vec<Warning> {
+        if self.has_both_haplotypes {
+            return vec![Code::BothHaplotypes.saying(
+                "the contigs have most of their sequence twice, as two haplotypes do, and those cannot be kept apart; give \
+                 one haplotype at a time",
+            )];
+        }
         let unused = self.libraries.iter().zip(libraries).filter_map(|(counts, name)| {
             Some(
                 Code::UnusedHiC
@@ -111,13 +147,20 @@ impl Figures {
                  sequence the library more deeply"
             )));
         }
-        warnings.extend(self.kinship.filter(|it| !it.is_close()).map(|kinship| {
-            Code::DistantRelative.saying(format!(
-                "the relative {relative} is not used, since it shares only {:.1}% of its k-mers with the contigs; give a genome of \
-                 the same species, or of one that differs in under 5% of its bases",
-                100.0 * kinship.shared()
-            ))
-        }));
+        let why = match (self.placed_in_vain, self.kinship.filter(|it| !it.is_close())) {
+            (Some(bases), _) => Some(format!(
+                "it places only {:.1}% of the contigs' bases",
+                100.0 * bases as f64 / self.contig_bases as f64
+            )),
+            (_, distant) => distant
+                .map(|it| format!("its longer sequences have only {:.1}% of the contigs' k-mers", 100.0 * it.shared())),
+        };
+        warnings.extend(Code::DistantRelative.if_any(why.map(|why| {
+            format!(
+                "the relative {relative} is not used, since {why}; give the chromosomes of the same species, or of one that \
+                 differs in under 5% of its bases"
+            )
+        })));
         warnings
     }
 }

@@ -15,12 +15,13 @@
 //! Each contig goes where most of the seeds lie that both it and the [`relative`] have once. If Hi-C has built the chromosomes, that
 //! only names and turns them.
 //!
-//! [`scaffolds`] and [`pairs_file`] define the files, and [`figures`] and [`picture`] what is reported.
+//! [`scaffolds`], [`names`] and [`pairs_file`] define the files, and [`figures`] and [`picture`] what is reported.
 
 pub mod contacts;
 pub mod cuts;
 mod decay;
 pub mod figures;
+pub mod names;
 pub mod order;
 pub mod outline;
 pub mod pairs_file;

@@ -7,7 +7,6 @@
 //! The longer scaffolds of all regions make the [`Backbone`], which one thread puts in order by a sample of the contacts. That gives the
 //! [`Chromosomes`]. The second regions are stretches of those, and after one more vote they have the other pieces too.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -123,8 +122,6 @@ pub struct Scaffold {
     pub name: u64,
     /// Their ends.
     pub weight: u64,
-    /// Their bases.
-    pub bases: u64,
     /// Its first, and its last.
     pub tips: [Tip; 2],
 }
@@ -141,11 +138,10 @@ pub fn order_region(pieces: &[Piece], contacts: Vec<Contact>, setting: Setting) 
         let scaffold = scaffolds.entry(seat.scaffold).or_insert(Scaffold {
             name: piece.ends.start,
             weight: 0,
-            bases: 0,
+
             tips: Default::default(),
         });
         scaffold.weight += piece.weight();
-        scaffold.bases += piece.bases.end - piece.bases.start;
     }
     for (piece, seat) in pieces.iter().zip(&mut seats) {
         let scaffold = scaffolds.get_mut(&seat.scaffold).expect("it has just been made");
@@ -216,23 +212,15 @@ impl Backbone {
         let setting = Setting { depth, inner: &inner, sampled: sample.share(), is_rough: false, goes_on };
         let parts =
             self.places.iter().zip(&self.scaffolds).map(|(places, it)| Part { places: places.clone(), tips: it.tips });
-        let mut seats = order(&Vec::from_iter(parts), contacts, setting);
-        let mut totals = BTreeMap::<u64, [u64; 2]>::new();
-        for (seat, scaffold) in seats.iter().zip(&self.scaffolds) {
-            let [bases, weight] = totals.entry(seat.scaffold).or_default();
-            (*bases, *weight) = (*bases + scaffold.bases, *weight + scaffold.weight);
-        }
-        let mut longest_first = Vec::from_iter(totals);
-        longest_first.sort_by_key(|&(_, [bases, _])| Reverse(bases));
-        let numbers = BTreeMap::from_iter(longest_first.iter().zip(0..).map(|(it, number)| (it.0, number)));
-        seats.iter_mut().for_each(|seat| seat.scaffold = numbers[&seat.scaffold]);
-        let mut starts = vec![0];
-        longest_first.iter().for_each(|&(_, [_, weight])| starts.push(starts[starts.len() - 1] + weight));
+        let seats = order(&Vec::from_iter(parts), contacts, setting);
+        let mut starts = vec![0; seats.iter().map(|it| it.scaffold as usize + 2).max().unwrap_or(1)];
+        seats.iter().zip(&self.scaffolds).for_each(|(seat, it)| starts[seat.scaffold as usize + 1] += it.weight);
+        (1..starts.len()).for_each(|number| starts[number] += starts[number - 1]);
         Chromosomes { seats, starts }
     }
 }
 
-/// The scaffolds of a backbone, once they are in order. Those that they make are numbered from the one with the most bases.
+/// The scaffolds of a backbone, once they are in order.
 #[derive(Serialize, Deserialize)]
 pub struct Chromosomes {
     seats: Vec<Seat>,

@@ -4,15 +4,15 @@
 //! as a scaffold of its own, in the order of the contigs. Pieces of one contig that have come to lie as they did there are one again.
 //! Each letter of each contig is in exactly one scaffold, but for a run of N at which it has been cut.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
 
 use super::Position;
 use super::order::Seat;
-use super::relative::{Guide, Match};
-use crate::Options;
+use super::relative::{LEAST_DISAGREEING_BASES, Match, heaviest_chain};
 use crate::format::{Names, write_number};
 
 /// The length of every gap. AGP asks for this one if the true length is unknown.
@@ -57,6 +57,11 @@ impl Component {
     /// Whether its scaffold has its other strand.
     pub fn is_reversed(&self) -> bool {
         self.seat.is_some_and(|seat| seat.is_reversed)
+    }
+
+    /// It sorts those of one chromosome.
+    fn key(&self) -> [u64; 2] {
+        [self.seat.map_or(0, |seat| seat.offset), self.bases.start]
     }
 
     /// Takes in the next component of its scaffold, if the two lie as they did in one contig.
@@ -198,16 +203,22 @@ pub struct Section {
     pub guide: Option<(usize, u64)>,
 }
 
-/// The bases of a chromosome that lie in each guide, on the same strand and on the other.
+/// Where the components of a chromosome lie in the relative.
 #[derive(Default)]
-pub struct Strands(BTreeMap<usize, [u64; 2]>);
+pub struct Matches {
+    /// The bases that lie in each guide, on the same strand and on the other.
+    strands: BTreeMap<usize, [u64; 2]>,
+    /// The offset and the first position of each long one, with its match.
+    long: Vec<([u64; 2], Match)>,
+}
 
-impl Strands {
-    /// Counts one of its components.
+impl Matches {
+    /// Counts one of the components.
     pub fn add(&mut self, component: &Component) {
         if let Some(found) = component.in_relative {
             let strand = usize::from(found.is_reversed != component.is_reversed());
-            self.0.entry(found.guide).or_default()[strand] += found.bases;
+            self.strands.entry(found.guide).or_default()[strand] += found.bases;
+            self.long.extend((found.bases >= LEAST_DISAGREEING_BASES).then(|| (component.key(), found)));
         }
     }
 }
@@ -216,29 +227,44 @@ impl Strands {
 pub struct Chromosome {
     section: Section,
     is_turned: bool,
+    /// The keys of the long components that are out of the order of its guide.
+    moved: BTreeSet<[u64; 2]>,
     /// It may still grow.
     last: Option<Row>,
 }
 
+fn turned_if(is_turned: bool, key: [u64; 2]) -> [u64; 2] {
+    key.map(|it| if is_turned { !it } else { it })
+}
+
 impl Chromosome {
-    /// Takes the strands of all its components.
-    pub fn new(strands: Strands) -> Self {
-        let most = strands.0.into_iter().max_by_key(|(_, bases)| bases[0] + bases[1]);
+    /// Takes the matches of all its components.
+    pub fn new(Matches { strands, mut long }: Matches) -> Self {
+        let most = strands.into_iter().max_by_key(|(_, bases)| bases[0] + bases[1]);
         let section = Section { guide: most.map(|(guide, bases)| (guide, bases[0] + bases[1])), ..Section::default() };
-        Self { section, is_turned: most.is_some_and(|(_, [same, other])| other > same), last: None }
+        let is_turned = most.is_some_and(|(_, [same, other])| other > same);
+        long.retain(|it| most.is_some_and(|(guide, _)| guide == it.1.guide));
+        long.sort_unstable_by_key(|it| turned_if(is_turned, it.0));
+        let chain = heaviest_chain(long.iter().map(|(_, it)| (it.middle, it.bases)));
+        let moved = (0..long.len()).filter(|it| chain.binary_search(it).is_err()).map(|it| long[it].0).collect();
+        Self { section, is_turned, moved, last: None }
     }
 
-    /// The components must be added in the order of these.
-    pub fn key_of(&self, component: &Component) -> [u64; 2] {
-        [component.seat.map_or(0, |seat| seat.offset), component.bases.start]
-            .map(|it| if self.is_turned { !it } else { it })
+    /// Gives the keys in whose order the components must be added.
+    pub fn key_of(&self) -> impl Fn(&Component) -> [u64; 2] + use<> {
+        let is_turned = self.is_turned;
+        move |component| turned_if(is_turned, component.key())
     }
 
     /// Adds the next component, and gives the row before it if that is now complete. No row has its [`Row::scaffold_len`] yet.
     pub fn add(&mut self, mut component: Component) -> Option<Row> {
         component.seat.iter_mut().for_each(|seat| seat.is_reversed ^= self.is_turned);
-        let is_astray = |it: Match| self.section.guide.is_some_and(|guide| guide.0 != it.guide);
-        let disagrees = component.in_relative.is_some_and(|it| it.disagrees || is_astray(it));
+        let disagrees = component.in_relative.is_some_and(|it| {
+            it.disagrees
+                || self.section.guide.is_some_and(|guide| guide.0 != it.guide)
+                || self.moved.contains(&component.key())
+                || it.bases >= LEAST_DISAGREEING_BASES && it.is_reversed != component.is_reversed()
+        });
         if let Some(last) = &mut self.last
             && last.component.absorb(&component)
         {
@@ -258,12 +284,17 @@ impl Chromosome {
 }
 
 impl Section {
+    /// The chromosomes are in the order of these, and otherwise of their numbers.
+    pub fn rank(&self, evidence: Evidence) -> Option<Reverse<u64>> {
+        (evidence == Evidence::HiC).then_some(Reverse(self.totals.letters))
+    }
+
     /// Lays out a chromosome whose components are all at hand.
     pub fn of_chromosome(mut components: Vec<Component>) -> (Self, Vec<Row>) {
-        let mut strands = Strands::default();
-        components.iter().for_each(|it| strands.add(it));
-        let mut chromosome = Chromosome::new(strands);
-        components.sort_unstable_by_key(|it| chromosome.key_of(it));
+        let mut matches = Matches::default();
+        components.iter().for_each(|it| matches.add(it));
+        let mut chromosome = Chromosome::new(matches);
+        components.sort_unstable_by_key(chromosome.key_of());
         let rows = Vec::from_iter(components.into_iter().filter_map(|it| chromosome.add(it)));
         let (section, last) = chromosome.finish();
         (section, rows.into_iter().chain(last).map(|row| Row { scaffold_len: section.totals.letters, ..row }).collect())
@@ -284,36 +315,17 @@ impl Section {
     }
 }
 
-/// Names the scaffolds, and writes the lines about them.
+/// Writes the lines about the scaffolds, once their [names](super::names) are settled.
 pub struct Writer {
-    evidence: Evidence,
-    numbered: Names,
+    pub(super) evidence: Evidence,
+    pub(super) numbered: Names,
+    /// It follows each number.
+    pub(super) suffix: String,
     /// The scaffolds that are named after a guide, by their numbers.
-    named: BTreeMap<u64, String>,
+    pub(super) named: BTreeMap<u64, String>,
 }
 
 impl Writer {
-    /// Each guide gives its name to the chromosome that has the most bases in it, if those are a quarter of that chromosome's,
-    /// or if the guide has made it.
-    pub fn new(options: &Options, evidence: Evidence, chromosomes: &[Section], guides: &[Guide]) -> Self {
-        let mut heirs = BTreeMap::new();
-        for (number, section) in (0..).zip(chromosomes.iter().filter(|it| it.totals.scaffolds > 0)) {
-            let is_akin = |it: &(usize, u64)| evidence == Evidence::Relative || 4 * it.1 >= section.totals.bases();
-            if let Some((guide, bases)) = section.guide.filter(is_akin) {
-                let heir = heirs.entry(guide).or_insert((0, 0));
-                *heir = (bases, number).max(*heir);
-            }
-        }
-        // A relative that thresh has assembled may have the names of these contigs or scaffolds.
-        let name = |guide: &str| {
-            let rest = guide.strip_prefix(&*options.prefix).map(|rest| rest.strip_prefix("_scf").unwrap_or(rest));
-            let may_clash = rest.is_some_and(|rest| rest.trim_end_matches("_like").parse::<u64>().is_ok());
-            format!("{guide}{}", if may_clash { "_like" } else { "" })
-        };
-        let named = heirs.into_iter().map(|(guide, (_, number))| (number, name(&guides[guide].name))).collect();
-        Self { evidence, numbered: Names::of_scaffolds(options), named }
-    }
-
     /// The name of the scaffold with this number.
     pub fn name(&self, scaffold: u64) -> String {
         let mut name = Vec::new();
@@ -324,7 +336,10 @@ impl Writer {
     pub(super) fn write_name(&self, out: &mut Vec<u8>, scaffold: u64) {
         match self.named.get(&scaffold) {
             Some(name) => out.extend_from_slice(name.as_bytes()),
-            None => self.numbered.write(out, b"", scaffold),
+            None => {
+                self.numbered.write(out, b"", scaffold);
+                out.extend_from_slice(self.suffix.as_bytes());
+            }
         }
     }
 
@@ -358,7 +373,7 @@ impl Writer {
         }
         self.write_place(out, row.scaffold, row.start..row.start + row.component.len());
         write_number(out, b"\t", 2 * row.rank + 1);
-        out.extend_from_slice(b"\tW");
+        out.extend_from_slice(b"\tW\t");
         write_component(out, &row.component);
         out.push(b'\n');
     }
@@ -367,7 +382,10 @@ impl Writer {
     pub fn write_doubts(&self, out: &mut Vec<u8>, row: &Row) {
         let doubts = Vec::from_iter(row.doubts());
         if !doubts.is_empty() {
+            out.extend(guard_of(&self.name(row.scaffold)));
             self.write_place(out, row.scaffold, row.start..row.start + row.component.len());
+            out.push(b'\t');
+            out.extend(guard_of(&row.component.name));
             write_component(out, &row.component);
             out.extend([b"\t", doubts.join(",").as_bytes(), b"\n"].into_iter().flatten());
         }
@@ -379,8 +397,12 @@ impl Writer {
     }
 }
 
+/// What goes before a name in a table, so that a spreadsheet takes it for text, and not for a formula or a quotation.
+fn guard_of(name: &str) -> Option<u8> {
+    name.starts_with(['=', '+', '-', '@', '"', '\'']).then_some(b'\'')
+}
+
 fn write_component(out: &mut Vec<u8>, component @ Component { name, contig, bases, .. }: &Component) {
-    out.push(b'\t');
     out.extend_from_slice(name.as_bytes());
     [bases.start + 1, bases.end].into_iter().for_each(|position| write_number(out, b"\t", position - contig.start));
     out.extend_from_slice(if component.is_reversed() { b"\t-" } else { b"\t+" });

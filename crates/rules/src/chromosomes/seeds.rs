@@ -22,6 +22,8 @@ const READ_KS: [usize; 5] = [21, 31, 43, 63, 95];
 const SEED_PERCENT: usize = 45;
 /// A length is used if it is the best for one pair in so many.
 const USED_FOR_ONE_IN: u64 = 16;
+/// Seeds of 63 bases are so many times as often doubled as unique in two haplotypes that are 0.3% apart. At 0.4%, Hi-C still orders each.
+const HIDING_RATIO: u64 = 5;
 
 /// Which k-mers are seeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -104,6 +106,22 @@ impl Seeding {
             }
             next = next.max(first + 32);
         }
+    }
+}
+
+/// The sites of the seeds that the contigs have once, and those of the ones that they have twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copies(pub [u64; 2]);
+
+impl Copies {
+    /// Whether the contigs have most of their sequence twice.
+    pub fn are_doubled(self) -> bool {
+        self.0[1] > self.0[0]
+    }
+
+    /// Whether the two copies are so alike that too little can be placed in either.
+    pub fn hide_each_other(self) -> bool {
+        self.0[1] > HIDING_RATIO * self.0[0]
     }
 }
 

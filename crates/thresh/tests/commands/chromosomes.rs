@@ -179,6 +179,34 @@ fn any_contigs_become_the_true_chromosomes_within_the_least_memory() {
 }
 
 #[test]
+fn contacts_of_deep_hic_are_written_within_the_least_memory() {
+    const BASES: usize = 2_000_000;
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    let genome = String::from_iter((0..BASES).map(|_| ['A', 'C', 'G', 'T'][rng.usize(..4)]));
+    sandbox.write("contigs.fa", format!(">whole\n{genome}\n"));
+    let mut mates = [String::new(), String::new()];
+    for pair in 0..2_000_000 {
+        let first = rng.usize(..BASES - 10_000);
+        let second = if pair % 20 == 0 { first + rng.usize(1000..9000) } else { rng.usize(..BASES - 40) };
+        for (text, at) in mates.iter_mut().zip([first, second]) {
+            text.extend([">r\n", &genome[at..at + 40], "\n"]);
+        }
+    }
+    sandbox.write("1.fa", &mates[0]);
+    sandbox.write("2.fa", &mates[1]);
+    let job = "scaffold --assembly contigs.fa --hic 1.fa,2.fa --contacts --nodes 1 --threads 3 -o out";
+    let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
+    sandbox.run(&format!("{job} --memory {mebibytes}M"));
+    let run = sandbox.json("out/run.json");
+    assert!(run["chromosomes"]["contacts"].as_u64() > Some(1_500_000), "{}", run["chromosomes"]);
+    assert!(
+        run["per_node"][0]["peak_rss_bytes"].as_u64() <= Some(mebibytes << 20),
+        "{} of {mebibytes}M",
+        run["per_node"]
+    );
+}
+
+#[test]
 fn evidence_of_another_sample_gives_a_message_and_no_chromosomes() {
     let sandbox = Sandbox::new();
     simulate(&sandbox, "reads", "--genome-size 600k --coverage 30 --hic 10");

@@ -71,12 +71,12 @@ impl Audit {
             let is_gap = is_territory && plain <= CLEAR_SCORE;
             let is_asked = !is_gap && (is_near || is_territory || may_rival);
             let may_be_faint = is_near && plain > FAINT_SCORE && one.min(other) < INNER_TIPS;
-            let (share, may_join) = match if is_asked { flanks.touch(ends) } else { Touch::No } {
+            let least = || if layout.outdoes_telomeres(ends, pass.decay) { 0.0 } else { self.background.least };
+            let (share, may_join) = match if is_asked { flanks.touch(ends, least()) } else { Touch::No } {
                 _ if is_gap => (1.0, true),
                 Touch::Clear | Touch::Strong if is_near || is_territory => (1.0, true),
                 Touch::Strong if trusts_flanks => (RIVAL_SHARE, true),
                 Touch::Clear | Touch::Strong if plain > RIVAL_SCORE => (RIVAL_SHARE, false),
-                Touch::Unknown if is_near && plain > CLEAR_SCORE => (LAST_RESORT_SHARE, true),
                 touch if is_territory || touch == Touch::Faint && may_be_faint => (LAST_RESORT_SHARE, true),
                 _ => (0.0, false),
             };

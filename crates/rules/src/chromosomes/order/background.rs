@@ -31,6 +31,8 @@ pub(super) struct Background {
     /// The mean rate of the contacts between two of those.
     pub mean: f64,
     slope: f64,
+    /// The rate of two stretches that may be telomeres, if their likeness cannot show that.
+    pub least: f64,
 }
 
 /// What a stretch touches.
@@ -49,10 +51,13 @@ impl Layout<'_> {
         let scaffolds = Vec::from_iter(lens().scan(0, bins_of));
         let binned = (0..scaffolds.len()).filter(|&it| !scaffolds[it].1.is_empty()).collect();
         let mut background =
-            Background { spots: self.spots.clone(), scaffolds, binned, mean: self.chance(), slope: 0.0 };
-        match self.has_most_of_genome() && draft.chromosomes() >= LEAST_CHROMOSOMES {
+            Background { spots: self.spots.clone(), scaffolds, binned, mean: self.chance(), slope: 0.0, least: 0.0 };
+        match self.has_most_of_genome() {
             true => background.fit(self),
             false => background.mean *= TELOMERES_OVER_CHANCE,
+        }
+        if draft.chromosomes() < LEAST_CHROMOSOMES {
+            background.least = TELOMERES_OVER_CHANCE * self.chance();
         }
         background
     }

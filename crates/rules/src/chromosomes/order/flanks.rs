@@ -20,6 +20,12 @@ const LOOSE_REACH: i64 = 5;
 const LOOSE_REACH_ENDS: f64 = 3000.0;
 /// That is tried with flanks that begin so many times as far out, since a collapsed duplication has the ends of both its copies.
 const LOOSE_SCALES: [i64; 2] = [1, 3];
+/// Within none of these distances do two telomeres touch so many times as often as by chance. Within the least, they do not have
+/// this share of the contacts of a true join either. Contacts count as so many standard deviations fewer for that.
+const CLOSE_BASES: [u64; 3] = [30_000, 90_000, 270_000];
+const BEYOND_TELOMERES: f64 = 9.0;
+const CLOSEST_SHARE: f64 = 0.2;
+const CLOSE_DEVIATIONS: f64 = 1.5;
 /// Two zones count only if a true join would give them so many times their background.
 const TELLING_RATIO: f64 = 1.5;
 /// Flanks touch clearly if their contacts exceed the background by this share of what a true join would add, by this share of that
@@ -33,16 +39,12 @@ const STRONG_RATIO: f64 = 1.85;
 /// They touch faintly if the share of the background and the deviations are these.
 const FAINTLY_OVER_BACKGROUND: f64 = 0.3;
 const FAINT_DEVIATIONS: f64 = 1.3;
-/// A true join may have only this share of the usual contacts.
-const WEAKEST_SHARE: f64 = 0.5;
 /// Without the first zones of either, they must not surely have less than this share.
 const REFUTING_SHARE: f64 = 0.3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Touch {
     No,
-    /// They have the contacts of a true join, but those would not stand out.
-    Unknown,
     /// As across the border of two compartments, or by chance.
     Faint,
     Clear,
@@ -80,6 +82,22 @@ impl Layout<'_> {
             farthest *= 2;
         }
         Flanks { layout: self, background, decay: pass.decay, farthest, known: HashMap::default() }
+    }
+
+    /// Whether what lies next to a join touches more than two telomeres can. Their contacts grow no denser towards their ends.
+    pub(super) fn outdoes_telomeres(&self, ends: [End; 2], decay: &Decay) -> bool {
+        let (lens, widths) = (self.lens_of(ends), CLOSE_BASES.map(|it| self.setting.depth.ends_in(it) as i64));
+        let depth = |side: usize, place: i64| if ends[side].is_last() { lens[side] - place } else { place };
+        widths.into_iter().any(|width| {
+            let places = if ends[0].is_last() { lens[0] - width..lens[0] } else { 0..width };
+            let across = self
+                .contacts_within(ends[0].unitig() as usize, places)
+                .filter(|it| u64::from(it.1.scaffold) == ends[1].unitig());
+            let found = across.filter(|it| depth(0, it.0) + depth(1, it.2) < width).count() as f64;
+            let of_join = if width == widths[0] { CLOSEST_SHARE * decay.contacts_within(width) } else { f64::MAX };
+            let of_telomeres = BEYOND_TELOMERES * self.chance() * (width as f64).powi(2) / 2.0;
+            found - CLOSE_DEVIATIONS * (found + 1.0).sqrt() > of_join.min(of_telomeres)
+        })
     }
 
     /// The ranks after the loose joins of a scaffold, from the loosest on.
@@ -135,8 +153,9 @@ impl Flank {
 }
 
 impl Flanks<'_> {
-    /// How much more those of two ends touch than those of two chromosomes would. The lesser end comes first.
-    pub fn touch(&mut self, ends: [End; 2]) -> Touch {
+    /// How much more those of two ends touch than those of two chromosomes would. The lesser end comes first. Their
+    /// background is at least the given rate.
+    pub fn touch(&mut self, ends: [End; 2], least: f64) -> Touch {
         for end in ends {
             self.known.entry(end).or_insert_with(|| Flank::new(self.layout, self.background, end, self.farthest));
         }
@@ -151,7 +170,7 @@ impl Flanks<'_> {
         let mut tallies = [Tally::default(); 5];
         for (first, ((width, middle, reach), counts)) in one.zones().zip(counts).enumerate() {
             for (second, (zone, &count)) in other.zones().zip(&counts[1..]).enumerate() {
-                let rates = [self.background.rate(reach, zone.2), self.decay.at(middle + gap + zone.1)];
+                let rates = [self.background.rate(reach, zone.2).max(least), self.decay.at(middle + gap + zone.1)];
                 let counted =
                     tallies.iter_mut().zip([true, first > 0, second > 0, first > 1, second > 1]).filter(|it| it.1);
                 counted.for_each(|(tally, _)| tally.add(count, rates.map(|rate| rate * width * zone.0)));
@@ -170,14 +189,11 @@ struct Tally {
     if_apart: f64,
     if_joined: f64,
     variance: f64,
-    /// The contacts of all pairs, unweighted, and those that a true join would give them.
-    plain: [f64; 2],
 }
 
 impl Tally {
     /// Takes the contacts of a pair, and those that are expected without a join and with one.
     fn add(&mut self, found: f64, [apart, joined]: [f64; 2]) {
-        self.plain = [self.plain[0] + found, self.plain[1] + joined];
         if joined > TELLING_RATIO * apart {
             let weight = (joined - apart) / (joined + apart);
             self.found += weight * found;
@@ -189,18 +205,13 @@ impl Tally {
 
     fn touch(&self) -> Touch {
         let excess = self.found - self.if_apart;
-        let exceeds = |excess: f64, over: f64, deviations: f64| {
-            excess > (over * self.if_apart).max(deviations * self.variance.sqrt())
-        };
-        if exceeds(excess, OVER_BACKGROUND, DEVIATIONS) && excess > LEAST_SHARE * (self.if_joined - self.if_apart) {
+        let exceeds =
+            |over: f64, deviations: f64| excess > (over * self.if_apart).max(deviations * self.variance.sqrt());
+        if exceeds(OVER_BACKGROUND, DEVIATIONS) && excess > LEAST_SHARE * (self.if_joined - self.if_apart) {
             let least = self.found - DEVIATIONS * self.found.sqrt();
             if least > STRONG_RATIO * self.if_apart { Touch::Strong } else { Touch::Clear }
-        } else if exceeds(excess, FAINTLY_OVER_BACKGROUND, FAINT_DEVIATIONS) {
+        } else if exceeds(FAINTLY_OVER_BACKGROUND, FAINT_DEVIATIONS) {
             Touch::Faint
-        } else if !exceeds(WEAKEST_SHARE * (self.if_joined - self.if_apart), OVER_BACKGROUND, DEVIATIONS)
-            && self.plain[0] >= WEAKEST_SHARE * self.plain[1]
-        {
-            Touch::Unknown
         } else {
             Touch::No
         }

@@ -96,8 +96,9 @@ impl Layout<'_> {
         let long = (0..lens.len()).filter(|&it| lens[it] >= least_len);
         let reaches = BTreeMap::from_iter(long.map(|it| (it, background.reach(self, it, 0..lens[it]))));
         for (&own, reach) in &reaches {
-            let if_apart =
-                |other: usize| background.rate(reach, &reaches[&other]) * lens[own] as f64 * lens[other] as f64;
+            let if_apart = |other: usize| {
+                background.rate(reach, &reaches[&other]).max(background.least) * lens[own] as f64 * lens[other] as f64
+            };
             let others = self.contacts_within(own, 0..lens[own]).map(|it| it.1.scaffold as usize);
             let mut others = Vec::from_iter(others.filter(|&other| other > own && lens[other] >= least_len));
             others.sort_unstable();
