@@ -73,8 +73,8 @@ pub fn measure(team: &Team, finished: &Finished, reads: u64) -> Result<(Lengths,
         sampled_kmers: counts
             .enumerate()
             .map(|(kmer, (count, variant_count))| {
-                let (copies, relative_depth) = found.get(&kmer).copied().unwrap_or_default();
-                SampledKmer { count, variant_count, relative_depth, copies }
+                let Held { copies, relatives, relative_depth } = found.get(&kmer).copied().unwrap_or_default();
+                SampledKmer { count, variant_count, relative_depth, relatives, copies }
             })
             .collect(),
         rare_kmers: sample.map(|it| it.sketch.rare_kmers).unwrap_or_default(),
@@ -150,8 +150,16 @@ impl Stripe<'_> {
     }
 }
 
-/// By their positions in the sketch, how often the contigs hold its k-mers, and their [`SampledKmer::relative_depth`].
-type Found = BTreeMap<usize, (u8, u32)>;
+/// What the contigs have of the sketch's k-mers, by their positions in it.
+type Found = BTreeMap<usize, Held>;
+
+/// The fields of a [`SampledKmer`] that come from the contigs.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Held {
+    copies: u8,
+    relatives: u8,
+    relative_depth: u32,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 struct Tally {
@@ -173,7 +181,8 @@ impl Tally {
     fn add_relatives(&mut self, contig: Contig, k: usize, relatives: &Relatives) -> Result<()> {
         let depth = (contig.total_count / (contig.sequence.len() + 1 - k) as u64).clamp(1, u32::MAX.into()) as u32;
         contig.sequence.for_each_window(COMPLETENESS_K, |_, window| {
-            relatives.find_all(window, |kmer| self.add_found(kmer, (0, depth)));
+            relatives
+                .find_all(window, |kmer| self.add_found(kmer, Held { copies: 0, relatives: 1, relative_depth: depth }));
             Ok(())
         })
     }
@@ -200,15 +209,17 @@ impl Tally {
         packed.resize(packed.len() + Stretches::PADDING, 0);
         let Ok(()) = Window::find_all(Stretches { packed: &packed, spans }, sample.sampling, |window| {
             if let Some(kmer) = sample.sketch.find(&window) {
-                self.add_found(kmer, (1, 0));
+                self.add_found(kmer, Held { copies: 1, ..Held::default() });
             }
             Ok::<_, std::convert::Infallible>(())
         });
     }
 
-    fn add_found(&mut self, kmer: usize, (copies, relative_depth): (u8, u32)) {
+    fn add_found(&mut self, kmer: usize, more: Held) {
         let own = self.found.entry(kmer).or_default();
-        *own = (own.0.saturating_add(copies), own.1.max(relative_depth));
+        own.copies = own.copies.saturating_add(more.copies);
+        own.relatives = own.relatives.saturating_add(more.relatives);
+        own.relative_depth = own.relative_depth.max(more.relative_depth);
     }
 
     fn merge(mut self, other: Self) -> Self {

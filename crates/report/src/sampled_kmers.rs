@@ -16,6 +16,9 @@ const LEAST_RATIO_TO_DEEP_CONTIG: u32 = 20;
 const MINOR_DEVIATIONS: f64 = 3.0;
 /// In thinner reads, an error that was made twice has the share of its variants.
 const LEAST_COUNT_FOR_MINOR: f64 = 22.0;
+/// A k-mer that resembles more places in the contigs is of a repeat. That may be too deep for the sample, so that its errors pass for
+/// variants of one of its copies.
+const MOST_RELATIVES_OF_MINOR: u8 = 4;
 
 /// A k-mer of the reads that was looked for in the contigs.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +29,8 @@ pub struct SampledKmer {
     pub variant_count: u32,
     /// The mean count of the deepest contig with a k-mer that differs from it in one base, or zero if there is none.
     pub relative_depth: u32,
+    /// The places in the contigs with such a k-mer.
+    pub relatives: u8,
     /// Its copies in the contigs.
     pub copies: u8,
 }
@@ -57,7 +62,10 @@ pub(crate) fn unassembled_share(kmers: &[SampledKmer], usual: f64) -> f64 {
 /// Whether most variants within one copy are carried by 14% to 30% of the reads. Alleles share the reads evenly, and errors are
 /// the rarer the more reads have them.
 pub(crate) fn has_minor_variants(kmers: &[SampledKmer], usual: f64) -> bool {
-    let pairs = kmers.iter().map(|it| (f64::from(it.count), f64::from(it.count) + f64::from(it.variant_count)));
+    let pairs = kmers
+        .iter()
+        .filter(|it| it.relatives <= MOST_RELATIVES_OF_MINOR)
+        .map(|it| (f64::from(it.count), f64::from(it.count) + f64::from(it.variant_count)));
     // Two mates that overlap share the errors of PCR.
     let of_one_copy = pairs.filter(|&(count, ref both)| count > 2.0 && (0.6 * usual..1.4 * usual).contains(both));
     let with_share = |shares: Range<f64>| {
@@ -103,4 +111,18 @@ pub(crate) fn completeness(kmers: &[SampledKmer], usual: f64, genome: &Genome, h
     }
     let missing = f64::max(missing, 0.0);
     (found + missing > 0.0).then(|| found / (found + missing))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_errors_of_a_satellite_are_no_second_individual() {
+        let is_mixed = |relatives| {
+            let minor = SampledKmer { count: 6, variant_count: 24, relative_depth: 15, relatives, copies: 0 };
+            has_minor_variants(&[minor; 30], 27.0)
+        };
+        assert_eq!([1, 3, 100].map(is_mixed), [true, true, false]);
+    }
 }

@@ -19,8 +19,8 @@ use crate::end_lists::EndLists;
 use crate::placing::PlacedReads;
 use crate::setting::Setting;
 
-/// The end that is asked, the tip of the open end that asks, 1 if that is of a chain, and the records of its spans to the first.
-type Question<'a> = (UnitigEnd, PackedTip<'a>, u64, &'a [Word]);
+/// The end that is asked, the tip of the open end that asks, and the records of its spans to the first.
+type Question<'a> = (UnitigEnd, PackedTip<'a>, &'a [Word]);
 
 /// What an open end is told by an end that it has spans to.
 #[derive(Clone, Copy)]
@@ -91,16 +91,15 @@ impl Joins<'_> {
 
     /// Sends the [`Question`]s of one bucket. Gives its spans in order and without copies.
     fn ask(&self, team: &Team, bucket: usize, mut spans: Vec<OfEnd>, outbox: &mut Outbox) -> Result<RecordList> {
-        let (setting, joins, mut records) = (self.evidence.setting, self.joins[bucket].read()?, Vec::new());
+        let (setting, mut records) = (self.evidence.setting, Vec::new());
         let (unitigs, extensions) = (setting.graph.bucket(bucket)?, self.evidence.buckets[bucket].read()?);
         spans.sort_unstable();
         spans.dedup();
         for spans in spans.chunk_by(|a, b| (a.0, a.1.neighbour) == (b.0, b.1.neighbour)) {
             let (OfEnd(end, Span { neighbour, .. }), first) = (spans[0], records.len());
             spans.iter().for_each(|span| span.write(&mut records));
-            let is_of_chain = Join::of(&joins, end.opposite(), Outcome::Joined).is_some();
             PackedTip::with(end, &unitigs, &extensions, |tip| {
-                setting.send(outbox, neighbour.unitig(), &(neighbour, tip, u64::from(is_of_chain), &records[first..]))
+                setting.send(outbox, neighbour.unitig(), &(neighbour, tip, &records[first..]))
             })?;
         }
         Ok(RecordList::new(records, team.pool())?)
@@ -135,17 +134,16 @@ impl Bucket<'_> {
             let mut send = |to: PackedTip, reply| self.setting.send(outbox, to.end.unitig(), &(to.end, reply));
             if let Some(next) = self.joined_to(end) {
                 let join = SpannedJoin { ends: [end, next], is_short: rules.is_short(self.anchor(end).coverage()) };
-                asked.iter().try_for_each(|&(_, tip, ..)| send(tip, Reply::Joined(join)))?;
+                asked.iter().try_for_each(|&(_, tip, _)| send(tip, Reply::Joined(join)))?;
             } else if Join::is_free(self.joins, end) {
                 let own = PackedTip::with(end, &unitigs, extensions, |tip| Ok(tip.unpacked()))?;
-                let overlaps = Vec::from_iter(asked.iter().filter_map(|&(_, tip, is_of_chain, spans)| {
+                let overlaps = Vec::from_iter(asked.iter().filter_map(|&(_, tip, spans)| {
                     let spans = Vec::from_iter(OfEnd::read_all(spans).map(|it| it.1));
-                    let are_of_chains = is_of_chain == 1 && self.joined_to(end.opposite()).is_some();
-                    rules.spanned_overlap(inserts, [&own, &tip.unpacked()], are_of_chains, &spans)
+                    rules.spanned_overlap(inserts, [&own, &tip.unpacked()], &spans)
                 }));
                 let sole = sole_overlap(overlaps.iter());
                 offer(self.joins, end, sole);
-                for &(_, tip, ..) in asked {
+                for &(_, tip, _) in asked {
                     let overlaps = overlaps.iter().any(|it| it.neighbour == tip.end);
                     send(tip, Reply::Open { end, overlaps, offers: overlaps && sole.is_some() })?;
                 }

@@ -47,8 +47,7 @@ pub(super) fn use_spans(
         for spans in spans.chunk_by(|a, b| a.neighbour == b.neighbour) {
             let other = tip(anchors, ends, at(spans[0].neighbour));
             if layout.is_free(at(other.end)) {
-                let are_of_chains = [end, other.end].iter().all(|end| joined_to(end.opposite()).is_some());
-                overlaps.extend(rules.spanned_overlap(inserts, [&own, &other], are_of_chains, spans));
+                overlaps.extend(rules.spanned_overlap(inserts, [&own, &other], spans));
                 open.push(other.end);
             } else if let Some(next) = joined_to(other.end) {
                 let is_short = rules.is_short(anchors.coverage(at(other.end) / 2));

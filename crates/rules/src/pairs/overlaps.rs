@@ -83,7 +83,9 @@ impl PairRules {
         let bits = of_matches.sum::<i32>() / 10 - BITS_OF_MISMATCH * mismatches as i32;
         (bits >= LEAST_BITS - BITS_OF_DOUBT && mismatches <= 1 + len / BASES_PER_MISMATCH).then(|| {
             let overlap = self.splice([one, other], len, MOST_UNCONFIRMED_WRITTEN);
-            Overlap { is_enough: overlap.is_enough && bits >= LEAST_BITS, ..overlap }
+            // Anchors reach into a dip. Those that are further apart have a repeat between them, whose other ends need not be open.
+            let is_dip = overlap.gap < self.kmers_per_read as i32 + self.k as i32;
+            Overlap { is_enough: overlap.is_enough && bits >= LEAST_BITS && is_dip, ..overlap }
         })
     }
 }
@@ -146,6 +148,15 @@ mod tests {
             tips[0][169] ^= 1;
             assert_eq!(offer(&tips).map(|it| it.between), Some(genome[100..230].to_vec()), "{overlap}");
         }
+    }
+
+    #[test]
+    fn anchors_that_are_more_than_a_read_apart_are_not_joined() {
+        let is_joined = |gap: usize| {
+            let genome = random(200 + gap, 7);
+            offer(&[genome[..200].to_vec(), reversed(&genome[160..]).collect()]).is_some()
+        };
+        assert_eq!([150, 151].map(is_joined), [true, false]);
     }
 
     #[test]

@@ -21,8 +21,7 @@ const LEAST_OVERLAP: usize = 8;
 /// An overlap may have one mismatch for so many bases, up to a limit.
 const BASES_PER_MISMATCH: usize = 20;
 const MOST_MISMATCHES: usize = 2;
-/// An error can put a read into a short anchor of another copy. So it takes so many fragments to undo a join by one, and to
-/// join one, unless it ends a chain and the reads are thin.
+/// An error can put a read into a short anchor of another copy. So it takes so many fragments to join one, or to undo a join by one.
 const SURE_FRAGMENTS: usize = 2;
 
 /// A pair whose reads point out of the ends of two anchors, as one of those sees it. Spans that are equal are copies of one fragment.
@@ -100,30 +99,19 @@ impl PairRules {
             && span.turned(lead).in_anchors() <= inserts.longest + self.k as i32
     }
 
-    /// The overlap of two open ends that have these spans to each other, as the first sees it. They are without copies. The two
-    /// `are_of_chains` if the other end of each anchor is joined.
+    /// The overlap of two open ends that have these spans to each other, as the first sees it. They are without copies.
     ///
-    /// Unless the genome is mostly unique, a base of the join may rest on one read of one side only between chains that end in long anchors.
-    /// Elsewhere that read is too often a stray, and the join adds little.
-    pub fn spanned_overlap(
-        &self,
-        inserts: &Inserts,
-        [one, other]: [&Tip; 2],
-        are_of_chains: bool,
-        spans: &[Span],
-    ) -> Option<Overlap> {
-        let has_short_anchor = one.of_anchor.min(other.of_anchor) <= 2 * self.k;
-        let trusts_one = !has_short_anchor || are_of_chains && self.is_thin_and_inbred();
+    /// Only in a mostly unique genome may a base of the join rest on one read of one side. Elsewhere that read is too often a stray.
+    pub fn spanned_overlap(&self, inserts: &Inserts, [one, other]: [&Tip; 2], spans: &[Span]) -> Option<Overlap> {
+        let least_fragments = if one.of_anchor.min(other.of_anchor) <= 2 * self.k { SURE_FRAGMENTS } else { 1 };
         let suits = |&len: &usize| {
             let (gap, allowed) = (one.gap_to(other, len), (len / BASES_PER_MISMATCH).min(MOST_MISMATCHES));
             let fitting = || spans.iter().filter(|span| inserts.allows(span.in_anchors() + gap)).count();
-            one.laid_over(other, len).filter(|(a, b)| a != b).nth(allowed).is_none()
-                && fitting() >= if trusts_one { 1 } else { SURE_FRAGMENTS }
+            one.laid_over(other, len).filter(|(a, b)| a != b).nth(allowed).is_none() && fitting() >= least_fragments
         };
         let mut lens = (LEAST_OVERLAP..=one.bases.len().min(other.bases.len())).filter(suits);
         let len = lens.next().filter(|_| [one.stop, other.stop] == [Stop::OutOfReads; 2] && lens.next().is_none())?;
-        let trusts_one_read = self.is_mostly_unique || are_of_chains && !has_short_anchor;
-        let most_unsure = if trusts_one_read { MOST_UNCONFIRMED_WRITTEN } else { 0 };
+        let most_unsure = if self.is_mostly_unique { MOST_UNCONFIRMED_WRITTEN } else { 0 };
         Some(self.splice([one, other], len, most_unsure)).filter(|it| it.is_enough)
     }
 
@@ -172,10 +160,10 @@ mod tests {
     /// Whether two anchors of 100 bases are joined rightly across a gap, if their extensions overlap by 12 bases. The first is not sure
     /// of its last `unsure`. Inserts have 300 to 500 bases.
     fn is_joined(k: usize, gap: usize, unsure: usize, spans: &[Span]) -> bool {
-        is_joined_by(rules(k), false, gap, unsure, spans)
+        is_joined_by(rules(k), gap, unsure, spans)
     }
 
-    fn is_joined_by(rules: PairRules, are_of_chains: bool, gap: usize, unsure: usize, spans: &[Span]) -> bool {
+    fn is_joined_by(rules: PairRules, gap: usize, unsure: usize, spans: &[Span]) -> bool {
         let mut rng = fastrand::Rng::with_seed(1);
         let genome = Vec::from_iter((0..200 + gap).map(|_| rng.u8(..4)));
         let one = Tip::for_test(0, &genome[..160], 60 - unsure);
@@ -183,7 +171,7 @@ mod tests {
         let (ranges, sizes) = (vec![300..=500], Spectrum::default());
         let inserts =
             Inserts { ranges, longest: 500, inward_percent: 100, found_percent: 100, sizes, quartiles: [400; 3] };
-        let overlap = rules.spanned_overlap(&inserts, [&one, &other], are_of_chains, spans);
+        let overlap = rules.spanned_overlap(&inserts, [&one, &other], spans);
         overlap.inspect(|it| assert_eq!(it.between, genome[100..100 + gap])).is_some()
     }
 
@@ -198,9 +186,9 @@ mod tests {
     }
 
     #[test]
-    fn twenty_bases_may_rest_on_one_read_between_chains_that_end_in_long_anchors() {
-        let is_joined = |(k, unsure)| is_joined_by(rules(k), true, 80, unsure, &[span(1, [150, 150])]);
-        assert_eq!([(41, 32), (41, 33), (61, 12), (61, 13)].map(is_joined), [true, false, true, false]);
+    fn twenty_bases_may_rest_on_one_read_in_a_mostly_unique_genome() {
+        let rules = PairRules { is_mostly_unique: true, ..rules(41) };
+        assert_eq!([32, 33].map(|unsure| is_joined_by(rules, 80, unsure, &[span(1, [150, 150])])), [true, false]);
     }
 
     #[test]
@@ -210,15 +198,6 @@ mod tests {
             [(61, 1), (61, 2), (41, 1)].map(|(k, count)| is_joined(k, 120, 0, &spans[..count])),
             [false, true, true]
         );
-    }
-
-    #[test]
-    fn one_fragment_joins_the_short_anchors_of_chains_only_in_thin_reads() {
-        let spans = [span(1, [130, 130]), span(1, [120, 150])];
-        let is_joined = |(copy_tenths, count): (u64, usize)| {
-            is_joined_by(PairRules { copy_tenths, ..rules(61) }, true, 120, 0, &spans[..count])
-        };
-        assert_eq!([(70, 1), (200, 1), (200, 2)].map(is_joined), [true, false, true]);
     }
 
     #[test]

@@ -104,3 +104,13 @@ fn a_contig_does_not_enter_one_copy_of_a_retrotransposon_and_leave_by_the_other(
     sample.rng.shuffle(&mut elements);
     sample.assert_true_contigs_around(&elements, 40);
 }
+
+#[test]
+#[should_panic = "false contigs"]
+fn a_linear_molecule_with_one_repeat_at_both_ends_is_expected_to_be_closed_into_a_circle() {
+    let mut sample = Sample::new(7);
+    let (repeat, inner) = (sample.random(120), sample.random(30_000));
+    let molecule = format!("{repeat}{inner}{repeat}");
+    sample.read_to_its_ends(&molecule);
+    sample.assert_true_contigs(&[molecule], &[inner]);
+}

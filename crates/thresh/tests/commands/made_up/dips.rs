@@ -4,7 +4,7 @@ use super::{Sample, both_strands, share_found};
 
 impl Sample {
     /// Reads a piece of which no fragment goes on, and some end at each of its ends.
-    fn read_to_its_ends(&mut self, piece: &str) {
+    pub(super) fn read_to_its_ends(&mut self, piece: &str) {
         self.read(piece, 40);
         for len in (200..480).step_by(40) {
             self.read_fragment(&piece[..len]);
