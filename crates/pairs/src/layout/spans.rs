@@ -16,6 +16,7 @@ use super::join::{Join, Joins, Outcome};
 use super::leads::OfEnd;
 use super::tips::{PackedTip, accept, offer};
 use crate::end_lists::EndLists;
+use crate::evidence::extended;
 use crate::placing::PlacedReads;
 use crate::setting::Setting;
 
@@ -40,8 +41,8 @@ impl Record<'_> for Reply {
             Self::Open { end, overlaps, offers } => {
                 (end.number() << 3 | u64::from(overlaps) << 2 | u64::from(offers) << 1).write(out)
             }
-            Self::Joined(SpannedJoin { ends: [end, next], is_short }) => {
-                (end.number() << 3 | u64::from(is_short) << 1 | 1, next).write(out)
+            Self::Joined(SpannedJoin { ends: [end, next], is_short, has_hits }) => {
+                (end.number() << 3 | u64::from(has_hits) << 2 | u64::from(is_short) << 1 | 1, next).write(out)
             }
         }
     }
@@ -50,7 +51,9 @@ impl Record<'_> for Reply {
         let head = u64::take(words);
         match (UnitigEnd::from_number(head >> 3), [4, 2, 1].map(|bit| head & bit > 0)) {
             (end, [overlaps, offers, false]) => Self::Open { end, overlaps, offers },
-            (end, [_, is_short, true]) => Self::Joined(SpannedJoin { ends: [end, Record::take(words)], is_short }),
+            (end, [has_hits, is_short, true]) => {
+                Self::Joined(SpannedJoin { ends: [end, Record::take(words)], is_short, has_hits })
+            }
         }
     }
 }
@@ -133,7 +136,9 @@ impl Bucket<'_> {
             let end = asked[0].0;
             let mut send = |to: PackedTip, reply| self.setting.send(outbox, to.end.unitig(), &(to.end, reply));
             if let Some(next) = self.joined_to(end) {
-                let join = SpannedJoin { ends: [end, next], is_short: rules.is_short(self.anchor(end).coverage()) };
+                let is_short = rules.is_short(self.anchor(end).coverage());
+                let has_hits = extended(extensions.get(end)).1.hits().next().is_some();
+                let join = SpannedJoin { ends: [end, next], is_short, has_hits };
                 asked.iter().try_for_each(|&(_, tip, _)| send(tip, Reply::Joined(join)))?;
             } else if Join::is_free(self.joins, end) {
                 let own = PackedTip::with(end, &unitigs, extensions, |tip| Ok(tip.unpacked()))?;

@@ -51,7 +51,8 @@ pub(super) fn use_spans(
                 open.push(other.end);
             } else if let Some(next) = joined_to(other.end) {
                 let is_short = rules.is_short(anchors.coverage(at(other.end) / 2));
-                joins.push(SpannedJoin { ends: [other.end, next], is_short });
+                let has_hits = !ends[at(other.end)].path.is_empty();
+                joins.push(SpannedJoin { ends: [other.end, next], is_short, has_hits });
             }
         }
         if overlaps.is_empty() {

@@ -42,7 +42,7 @@
 //!    [offers](PairRules::offers_join) that to the other, and if the anchors [agree well enough](PairRules::may_overlap) where they
 //!    overlap. Where alleles are collapsed, an end is *refused* if it offers to join a fork that offers to join another.
 //!    In a mostly unique genome, the ends that are left are then joined if their last bases [overlap](overlaps). There, and in thin
-//!    reads, the pairs that lie in two anchors then [join further ends](spans). In thin reads they also undo some joins.
+//!    reads, the pairs that lie in two anchors then [join further ends, and undo some joins](spans).
 //!    Last, chains are joined through a repeat of two copies, if one of them [leads back to it](loops).
 //! 9. **Spell** each chain of joined anchors, with the sequence of each connection between them. A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. One that is

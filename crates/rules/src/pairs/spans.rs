@@ -6,7 +6,7 @@
 //! often too short to hold a read of such a pair, so the one behind it [passes its spans on](Lead).
 //!
 //! Spans also show false joins. Where two copies share a stretch, and each has a dip on another side of it, the graph or an extension leads from
-//! one copy into the other. That leaves two ends open, whose mates lie in the middle of a chain. So in thin reads a join is undone if an open end
+//! one copy into the other. That leaves two ends open, whose mates lie in the middle of a chain. So a join is undone if an open end
 //! has more spans to one of its ends than to all open ends.
 //!
 //! `journal/thin-samples.md` has the figures.
@@ -49,6 +49,8 @@ pub struct SpannedJoin {
     pub ends: [UnitigEnd; 2],
     /// Whether the anchor of the first [is short](PairRules::is_short).
     pub is_short: bool,
+    /// Whether the extension of the first has run into any anchor. Otherwise the join may rest on an [overlap](super::overlaps) alone.
+    pub has_hits: bool,
 }
 
 impl Span {
@@ -118,8 +120,8 @@ impl PairRules {
     /// Which of some `joins` an open end undoes, if its tip overlaps no other. Its `spans` are without copies, and `open` are the open ones
     /// among their neighbours. `behind` is the end that its anchor's other end is joined to.
     ///
-    /// The other allele of a site is open beside a join too, and so is a second strain. So joins are undone only in thin reads without
-    /// alleles, where two copies often have such dips. In a mostly unique genome, one fragment is more often chimeric than the sign of a false join.
+    /// The other allele of a site is open beside a join too, so none is undone where there may be alleles. So is a second strain, and in ample
+    /// reads that is far more likely than two dips. There a join stands if its end has hits. In a mostly unique genome, one fragment is more often chimeric than the sign of a false join.
     pub fn undone_join(
         &self,
         (anchor, behind): (Coverage, Option<UnitigEnd>),
@@ -130,13 +132,14 @@ impl PairRules {
         let spans_to = |end: UnitigEnd| spans.iter().filter(move |span| span.neighbour == end);
         let to_open = spans.iter().filter(|span| open.contains(&span.neighbour)).count();
         let trusts_one = behind.is_some() && !self.is_short(anchor) && !self.is_mostly_unique;
-        let joins = joins.iter().filter(|&&SpannedJoin { ends: [end, _], is_short }| {
+        let joins = joins.iter().filter(|it| !it.has_hits || self.is_thin_and_inbred());
+        let joins = joins.filter(|&&SpannedJoin { ends: [end, _], is_short, .. }| {
             let least = if trusts_one && !is_short { 1 } else { SURE_FRAGMENTS };
             spans_to(end).count() >= least.max(to_open + 1) && behind.is_none_or(|it| it.unitig() != end.unitig())
         });
         // The nearest anchor holds the most of its pairs.
         let nearest = joins.map(|it| it.ends).max_by_key(|&[end, _]| (spans_to(end).map(Span::in_anchors).min(), end));
-        nearest.filter(|_| self.is_thin_and_inbred() && !anchor.has_alleles)
+        nearest.filter(|_| !(self.may_be_heterozygous || anchor.has_alleles))
     }
 }
 
@@ -203,7 +206,7 @@ mod tests {
     #[test]
     fn two_fragments_undo_the_nearest_join_unless_there_may_be_alleles() {
         let ends = [[1, 2], [3, 4]].map(|ids| ids.map(|id| UnitigEnd::both(id)[1]));
-        let joins = ends.map(|ends| SpannedJoin { ends, is_short: true });
+        let joins = ends.map(|ends| SpannedJoin { ends, is_short: true, has_hits: true });
         let spans = [span(1, [60, 70]), span(1, [70, 70]), span(3, [150, 140]), span(3, [160, 170])];
         let anchor = Coverage::new(100, 700);
         let undone = [1, 3, 4].map(|count| rules(61).undone_join((anchor, None), &spans[..count], &[], &joins));
@@ -214,11 +217,21 @@ mod tests {
     }
 
     #[test]
+    fn in_ample_reads_only_the_join_of_an_end_without_hits_is_undone() {
+        let (rules, ends) = (PairRules { copy_tenths: 200, ..rules(61) }, [1, 2].map(|id| UnitigEnd::both(id)[1]));
+        let (own, spans) = ((Coverage::new(500, 10_000), None), [span(1, [60, 70]), span(1, [70, 70])]);
+        let undone = |has_hits| rules.undone_join(own, &spans, &[], &[SpannedJoin { ends, is_short: false, has_hits }]);
+        assert_eq!([false, true].map(undone), [Some(ends), None]);
+    }
+
+    #[test]
     fn one_fragment_undoes_a_join_only_between_long_anchors() {
         let [end, next, behind] = [1, 2, 3].map(|id| UnitigEnd::both(id)[1]);
         let undoes = |(kmers, is_short)| {
-            let (own, join) =
-                ((Coverage::new(kmers, 7 * kmers), Some(behind)), SpannedJoin { ends: [end, next], is_short });
+            let (own, join) = (
+                (Coverage::new(kmers, 7 * kmers), Some(behind)),
+                SpannedJoin { ends: [end, next], is_short, has_hits: true },
+            );
             rules(61).undone_join(own, &[span(1, [150, 150])], &[], &[join]).is_some()
         };
         assert_eq!([(123, false), (122, false), (123, true)].map(undoes), [true, false, false]);
