@@ -30,6 +30,7 @@ Asking that of uneven bubbles too cost *S. aureus* 1%, and took the auNGA of *H.
 | **Every open end is a rival** | 100.9, 4.8 | |
 | **16 bases and 30 bits; three reads do not outvote two** | 94.4, 4.7 | 19, with 36 bits and the other fixes |
 | **At most 20 bases of a join on one read** | 94.4, 4.6 | |
+| **The anchors are less than a read apart** | 94.4, 4.6 | |
 
 | Not taken | What it gave |
 |---|---|
@@ -54,6 +55,7 @@ The chimeric pair has a twin whose molecules share under 8 bases. In the last te
 | **That first rule, and a neighbour of half the depth is faint** | 120 | 162 | | |
 
 In thin reads, undoing stays: without it, six samples had 15 far jumps for 12. In three tagmented ones it changed none.
+But an overlap that pairs contradict must be undone at any depth. So as built, the joins of ends without hits still are.
 
 ## Two copies
 
@@ -64,3 +66,18 @@ In thin reads, undoing stays: without it, six samples had 15 far jumps for 12. I
 | Odds of -5 | 0 | 3 | 0 | 0 | 27.7, 11.8 |
 | That, only across a gap | 0 | 3 | 0 | 0 | 30.8, 13.6 |
 | **That, only across over 100 bases** | 0 | 3 | 0 | | |
+
+## What an option asks for
+
+**`-k`.** Eight molecules of 5 kb were read at 7x beside a genome at 40x. `-k 91` asks for the graph at that k, which such reads do not have. `-k 25,91` asks for both rounds, and keeps them.
+
+| Bases in no contig, and in no file | Beside a haploid | Beside two subgenomes |
+|---|---|---|
+| The default | 500, 500 | 2,900, 900 |
+| `-k 91` | 14,300, 6,100 | 10,300, 4,000 |
+| `-k 25,91` | 700, 600 | 400, 200 |
+| `-k 91` with piles, which was not taken | 4,300, 1,600 | 1,700, 700 |
+
+Piles would take away the only way to get one plain round, and keep less than the series does.
+
+**Adapters in a matrix.** `count` promises the exact counts of the reads as given, which equal KMC's, and `matrix` is a function of those. A table has no strands, so a filter by strand would need another format. Trimming the reads first removes adapters.

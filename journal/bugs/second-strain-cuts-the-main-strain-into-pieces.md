@@ -6,7 +6,7 @@
 
 **Cause.** The tester suspected the stumps that cleaning leaves, and switching that rule off made it worse. Most cuts were joins that were undone: each piece of the second strain ends openly beside the main one, and its mates lie there. The rest were forks at which the second strain had just over a third of the depth.
 
-**Fix.** Joins are undone only in thin reads, for which that rule was made. In a mostly unique genome without alleles, a long anchor that surely has one copy ignores a neighbour of under half its depth.
+**Fix.** In ample reads, a join is undone only if the extension of its end has run into no anchor. My first fix undid none there. The simulator's sample with a false overlap then kept that join, and its test of rare steps failed. In a mostly unique genome without alleles, a long anchor that surely has one copy ignores a neighbour of under half its depth.
 
 **Test.** `a_second_strain_that_is_far_apart_does_not_cut_the_main_one`, which fails with `714e4fe5`.
 
