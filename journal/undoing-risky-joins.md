@@ -55,7 +55,8 @@ The chimeric pair has a twin whose molecules share under 8 bases. In the last te
 | **That first rule, and a neighbour of half the depth is faint** | 120 | 162 | | |
 
 In thin reads, undoing stays: without it, six samples had 15 far jumps for 12. In three tagmented ones it changed none.
-But an overlap that pairs contradict must be undone at any depth. So as built, the joins of ends without hits still are.
+But an overlap that pairs contradict must be undone at any depth. So as built, the joins of ends without hits still are, and the four have 98, 162, 300 and 212.
+A flag for the joins that an overlap has made would be more exact, and should give the rest back.
 
 ## Two copies
 
@@ -66,6 +67,30 @@ But an overlap that pairs contradict must be undone at any depth. So as built, t
 | Odds of -5 | 0 | 3 | 0 | 0 | 27.7, 11.8 |
 | That, only across a gap | 0 | 3 | 0 | 0 | 30.8, 13.6 |
 | **That, only across over 100 bases** | 0 | 3 | 0 | | |
+
+## The result
+
+These 58 samples have seeds that chose no rule. Their genomes are 16 real bacteria and pieces of *Arabidopsis* and rice, most of which did. They were run before the last change to undoing.
+Each cell has `a0476b4d`, `714e4fe5` and these rules.
+
+| Samples | Far jumps | Near jumps | Wrong places | 31-mers in no contig, thousands | NGA50 |
+|---|---|---|---|---|---|
+| 16 growing cultures, with further molecules at 0.6 | 0, 3, 0 | 1, 1, 1 | 5, 5, 5 | 2.4, 8.9, 2.4 | 215, 214, 212 |
+| 16 bacteria at 9x to 15x | 2, 1, 1 | 2, 2, 2 | 270, 283, 272 | 54, 43, 46 | 76, 97, 91 |
+| 16 tagmented ones | 1, 6, 2 | 4, 6, 5 | 241, 239, 229 | 105, 96, 100 | 66, 76, 75 |
+| 6 plants at 9x to 30x | 1, 6, 1 | 6, 5, 2 | 181, 200, 193 | 46, 38, 40 | 73, 90, 86 |
+| 4 pairs of strains | 5, 3, 3 | 9, 4, 4 | 18, 21, 14 | 3.2, 0.7, 0.7 | 62, 58, 116 |
+| All | 9, 19, 7 | 22, 18, 14 | 715, 748, 713 | | |
+
+| Real reads, by QUAST 5.2 | NGA50 | Misassemblies | Mismatches in 100 kb |
+|---|---|---|---|
+| *Listeria* | 60.0, 99.5, 85.4 | 4, 3, 4 | 27.4, 26.8, 28.2 |
+| *S. aureus* | 3.95, 4.82, 4.65 | 2, 2, 2 | 6.9, 7.6, 6.9 |
+
+*Listeria* keeps only 0.86 of its NGA50, since the overlaps of 12 to 15 bases are gone. Its fourth misassembly is the other side of [the inversion that is probably true](chains-arrays-and-strains.md#real-genomes).
+
+**What is left.** Stretches of a thin plasmid that are 2% from the chromosome's can pass for minor variants. At a quarter of the depth, 7,400 of their 31-mers were not in the contigs, for 2,900 with `a0476b4d`. They made no false join.
+And thin duplicates with one difference in 60 kb of the genome make the whole sample pass for heterozygous, as in `a0476b4d`.
 
 ## What an option asks for
 

@@ -10,4 +10,4 @@
 
 **Test.** `ends_in_different_copies_of_a_repeat_are_not_joined_by_their_overlap` and `molecules_that_share_up_to_fifteen_bases_at_their_ends_are_not_joined`. The tests of a dip on one read and of an overlap under a seed now run under the default too.
 
-**Cost.** A twentieth of the NGA50 of the two real genomes.
+**Cost.** By QUAST, 14% of the NGA50 of *Listeria*, and 4% of that of *S. aureus*.
