@@ -44,7 +44,7 @@ MEGABASES SEED` in an entry is that generator.
 | The last tenth on one host | [Speeding up a flat profile](flat-profile.md), [where 32 cores are idle](idle-cores.md), [shared memory, and nodes of many threads](many-cores.md), [what the kernels still had to give](restructuring-the-kernels.md) |
 | The rounds | [One round for pairs, with piles for the thin stretches](piles.md) |
 | Steps of the graph | [Cleaning among the junctions, and steps that are not taken](cleaning-among-junctions.md), [one search for missing k-mers and held sequences](searching-the-contigs.md) |
-| Long reads | [Joining contigs by them](long-reads.md), [long contigs in pages](long-contigs.md), [assembling HiFi reads alone](hifi.md), [making those contigs right](hifi-right-contigs.md), [arrays and lone alleles](hifi-arrays-and-alleles.md), [the misjoins at 16 Gb](hifi-misjoins.md), [nearly inbred samples](hifi-nearly-inbred.md), [the bounds at 100 Gb](bounds-of-hifi.md), [HiFi beside short reads](hifi-beside-short-reads.md) |
+| Long reads | [Joining contigs by them](long-reads.md), [long contigs in pages](long-contigs.md), [assembling HiFi reads alone](hifi.md), [making those contigs right](hifi-right-contigs.md), [arrays and lone alleles](hifi-arrays-and-alleles.md), [the misjoins at 16 Gb](hifi-misjoins.md), [nearly inbred samples](hifi-nearly-inbred.md), [the bounds at 100 Gb](bounds-of-hifi.md), [holding them to the truth](hifi-truth.md), [HiFi beside short reads](hifi-beside-short-reads.md) |
 | Chromosomes | [By Hi-C or by a relative](chromosomes.md), [judging a join by its flanks](flanks.md), [false pixels and a relative in gzip](pixels.md), [cuts and joins at any depth](cuts-at-any-depth.md), [their bounds at 100 Gb](bounds-of-chromosomes.md) |
 | Pairs | [Using the pairs](pairs.md), [their three stages](stages-of-the-pairs.md), [their bytes](bytes-of-the-pairs.md), [their steps](steps-of-the-pairs.md), [their time](time-of-the-pairs.md), [other inserts and real genomes](pairs-quality.md), [heterozygous, thin and uneven samples](real-samples.md), [real reads](real-reads.md) and [whole real genomes](overlapping-ends.md), [thin samples with deep repeats](thin-samples.md), [chains, arrays and a second strain](chains-arrays-and-strains.md), [piles for alleles, and one model for the guess](piles-for-alleles.md), [undoing the risky joins](undoing-risky-joins.md), [deciding alleles place by place](alleles.md), [repeats in real genomes](repeats-in-real-genomes.md), [every figure of quality, and the floors](quality-table.md) |
 | Surviving faults | [Epochs](epochs.md), [restoring lost shards](recovery.md), [recovery in the default assembly](default-recovery.md), [embedded Raft](embedded-raft.md), [who may vote](identities-and-amnesia.md), [small findings about absent nodes](small-findings-identity.md), [two councils](two-councils.md), [old disks](old-disks.md), [the simpler coordination that replaced those, and sick hosts](coordination.md), [any rack and any survivors](any-survivors.md), [the elastic team](elastic-team.md), [when to leave a host out](leaving-hosts-out.md), [small findings about that](small-findings-hosts.md), [witnesses](witnesses.md), [versions of a batch, which replaced them](batch-versions.md), [when a job may report success](confirming-contigs.md), [one assembly for each job](one-assembly-for-each-job.md) |

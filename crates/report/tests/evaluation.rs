@@ -185,6 +185,15 @@ fn an_assembly_that_is_far_deeper_than_the_peak_gets_a_warning() {
 }
 
 #[test]
+fn a_qv_of_99_by_thin_reads_is_not_called_too_low() {
+    let (genome, reads) = sample(50_000, 9.0, None, 5);
+    let in_reads = std::collections::HashSet::<_>::from_iter(reads.iter().flat_map(|read| read.windows(21)));
+    let pieces = genome[0].chunks(60).filter(|piece| piece.windows(21).all(|it| in_reads.contains(it)));
+    let warnings = evaluate(&reads, &[&Vec::from_iter(pieces.map(<[u8]>::to_vec))]).0.warnings;
+    assert!(warnings[0].contains("the QV does not see its errors"), "{warnings:?}");
+}
+
+#[test]
 fn figures_that_cannot_be_trusted_get_a_warning() {
     let warnings = |coverage, assembly: Option<Sequences>| {
         let (genome, reads) = sample(50_000, coverage, None, 5);

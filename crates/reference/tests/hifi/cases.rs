@@ -124,12 +124,15 @@ fn a_purged_haplotype_leads_no_contig_through_a_fork() {
 #[test]
 fn reads_of_uneven_length_decide_no_fork_at_a_long_repeat() {
     let mut sample = sample(7);
-    (sample.library.mean_len, sample.library.scatter) = (13_000.0, 0.55);
-    for _ in 0..30 {
-        let repeat = sample.random(50_000);
-        for _ in 0..2 {
-            let chromosome = [sample.random(70_000), repeat.clone(), sample.random(70_000)].concat();
-            sample.add_chromosome(&[&chromosome], 20.0);
+    sample.library.mean_len = 11_000.0;
+    for _ in 0..10 {
+        let repeat = sample.random(60_000);
+        let [one, other] = [(); 2].map(|()| [sample.random(70_000), repeat.clone(), sample.random(70_000)].concat());
+        sample.add_chromosome(&[&one], 20.0);
+        sample.add_chromosome(&[&other], 20.0);
+        // Long reads enter the repeat from one chromosome, and leave it for the other.
+        for long in [&one[67_000..95_000], &one[70_500..98_000], &other[102_000..129_500], &other[105_000..133_000]] {
+            sample.reads.push(sample.library.read(long, &mut sample.rng));
         }
     }
     check(&sample.judge(), has_no_false_join);
@@ -194,6 +197,77 @@ fn a_stated_size_purges_close_haplotypes_beside_distant_ones() {
     sample.add_diploid(600_000, 0.025);
     let verdict = sample.judge_with(&Options { genome_size: Some(1_500_000), ..Options::DEFAULT });
     check(&verdict, |it| it.contigs_of(0).iter().map(|it| it.0).sum::<usize>() < 950_000);
+}
+
+#[test]
+fn a_stated_size_keeps_both_subgenomes_beside_a_contaminant() {
+    for depth in [8.0, 22.0] {
+        let mut sample = sample(21);
+        let one = sample.add_haploid(400_000, 22.0);
+        let other = sample.mutated(&one, 0.008);
+        sample.add_chromosome(&[&other], 22.0);
+        sample.add_haploid(470_000, depth);
+        check(&sample.judge_with(&Options { genome_size: Some(800_000), ..Options::DEFAULT }), |it| {
+            it.uncovered < 0.01
+        });
+    }
+}
+
+#[test]
+fn a_stated_size_keeps_both_subgenomes_if_some_chromosomes_are_heterozygous() {
+    let mut sample = sample(22);
+    let ancestors = [(); 4].map(|()| sample.random(250_000));
+    for number in 0..8 {
+        let one = sample.mutated(&ancestors[number % 4], 0.004);
+        let other = sample.mutated(&one, if number < 3 { 0.002 } else { 0.0 });
+        sample.add_chromosome(&[&one, &other], 15.0);
+    }
+    check(&sample.judge_with(&Options { genome_size: Some(2_000_000), ..Options::DEFAULT }), |it| it.uncovered < 0.01);
+}
+
+#[test]
+fn homozygous_chromosomes_tell_the_depth_of_a_copy_beside_distant_haplotypes() {
+    let mut sample = sample(24);
+    [(300_000, 0.005), (750_000, 0.0), (670_000, 0.03)].into_iter().for_each(|it| sample.add_diploid(it.0, it.1));
+    check(&sample.judge(), |it| it.contigs_of(0).len() == 1);
+}
+
+#[test]
+fn very_long_noisy_reads_among_hifi_reads_do_no_harm() {
+    let mut sample = sample(23);
+    sample.add_diploid(600_000, 0.001);
+    for haplotype in sample.molecules[0].haplotypes.clone() {
+        for start in (0..520_000).step_by(10_000) {
+            let noisy = sample.mutated(&haplotype[start..][..80_000], 0.01);
+            sample.reads.push(noisy);
+        }
+    }
+    check(&sample.judge(), |it| it.contigs.len() == 1 && is_complete(it));
+}
+
+#[test]
+fn haplotypes_that_are_far_apart_amid_close_ones_are_written_once() {
+    let mut sample = sample(18);
+    let one = [800_000, 250_000, 800_000].map(|len| sample.random(len));
+    let other = [(0, 0.003), (1, 0.04), (2, 0.003)].map(|(part, rate)| sample.mutated(&one[part], rate));
+    sample.add_chromosome(&[&one.concat(), &other.concat()], 18.0);
+    check(&sample.judge(), |it| is_complete(it) && it.contigs.len() == 1);
+}
+
+#[test]
+fn a_plastid_with_recurring_errors_has_no_second_contig() {
+    for depth in [130.0, 250.0, 700.0] {
+        let mut sample = sample(depth as u64);
+        sample.add_haploid(1_000_000, 25.0);
+        let [one, other] = sample.plastid();
+        sample.add_circle(&one, 0.4 * depth);
+        sample.read(&other, true, 0.4 * depth);
+        for form in [one, other] {
+            let misread = sample.mutated(&form, 0.00006);
+            sample.read(&misread, true, 0.1 * depth);
+        }
+        check(&sample.judge(), |it| it.contigs.len() == 2 && is_circle(it, 1, 155_000));
+    }
 }
 
 #[test]
@@ -275,6 +349,30 @@ fn equal_reads_count_for_the_depth_of_a_thinned_molecule() {
     reads.extend((0..2000).map(|number| if number < 400 { library.read(&amplicon, rng) } else { amplicon.clone() }));
     sample.add_chromosome(&[&amplicon], 0.0);
     check(&sample.judge(), |it| (1800.0..2200.0).contains(&it.contigs[0].depth));
+}
+
+/// One circle with a direct repeat has the same reads: see `journal/bugs/two-hifi-circles-that-share-a-repeat-are-one.md`.
+#[test]
+#[should_panic = "contigs, lost"]
+fn two_circles_of_one_depth_that_share_a_repeat_are_expected_to_be_one() {
+    let mut sample = sample(19);
+    sample.add_haploid(500_000, 20.0);
+    let repeat = sample.random(35_000);
+    for len in [60_000, 80_000] {
+        let circle = [sample.random(len), repeat.clone()].concat();
+        sample.add_circle(&circle, 100.0);
+    }
+    check(&sample.judge(), has_no_false_join);
+}
+
+/// Two subgenomes have the same reads: see `journal/bugs/far-hifi-haplotypes-are-both-in-the-contigs.md`.
+#[test]
+#[should_panic = "contigs, lost"]
+fn haplotypes_that_are_far_apart_throughout_are_expected_to_be_written_twice() {
+    let mut sample = sample(20);
+    sample.add_diploid(900_000, 0.003);
+    sample.add_diploid(250_000, 0.03);
+    check(&sample.judge(), |it| it.contigs_of(1).len() == 1);
 }
 
 #[test]

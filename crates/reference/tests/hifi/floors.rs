@@ -4,7 +4,7 @@ use thresh_simulate::Recipe;
 
 use crate::sample::{Molecule, Sample, cereal};
 
-/// No rule and no constant was chosen by this seed.
+/// No constant was chosen by this seed.
 const SEEDS: &str = "903-903";
 
 /// A cereal that the second generator reads, with lengths that scatter so much. The depth is that of all haplotypes together.
@@ -121,8 +121,7 @@ floors! {
     inbred: 31.0, 1.05, 0.02, 0.01;
     thin_inbred: 31.0, 1.05, 0.02, 0.01;
     uneven_inbred: 31.0, 1.05, 0.02, 0.01;
-    // The scraps of its ribosomal DNA are much of so small a genome, here and beside a contaminant.
-    deep_inbred: 30.0, 1.05, 0.04, 0.01;
+    deep_inbred: 30.0, 1.05, 0.02, 0.01;
     nearly_inbred: 30.0, 1.05, 1.2, 0.01;
     uneven_nearly_inbred: 31.0, 1.05, 1.2, 0.01;
     slightly_outbred: 13.0, 1.05, 1.2, 0.05;
@@ -133,5 +132,6 @@ floors! {
     two_close_subgenomes: 46.0, 1.05, 1.2, 0.01;
     three_close_subgenomes: 31.0, 1.05, 0.02, 0.01;
     outbred_and_contaminant: 14.0, 1.05, 0.6, 0.01;
+    // The scraps of its arrays are much of so small a genome.
     deep_inbred_and_contaminant: 22.0, 1.05, 0.25, 0.01;
 }

@@ -41,7 +41,7 @@ impl Evaluation {
                  coverage of 20 or more",
                 rounded(depth),
                 match self.figures.qv {
-                    Some(MOST_THIN_QV..) => "the assembly must be of these very reads, and the QV does not see its errors",
+                    Some(MOST_THIN_QV..) => "the assembly is probably of these very reads, and the QV does not see its errors",
                     _ => "some correct k-mers are in none and the QV is too low",
                 },
             ))),

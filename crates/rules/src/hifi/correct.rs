@@ -29,6 +29,8 @@ const TURN_TOKENS: usize = 10;
 
 /// A read is not used unless its friends have this percentage of its tokens. That takes under 1.5% of errors.
 const LEAST_SHARED_PERCENT: u32 = 25;
+/// Nor is it if none has this percentage of them, where several could. That is from about 0.8%, and others are then better.
+const MOST_WRONG_PERCENT: usize = 55;
 
 /// That one partner has another allele than the read. Equal ones are neighbours in the order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,7 +167,10 @@ impl<'a> Panel<'a> {
     /// Whether they have too few of the read's tokens for it to be HiFi.
     fn finds_noise(&self) -> bool {
         let shared: u32 = self.iter().map(|it| it.shared).sum();
+        let well_spanned = || self.spanning.iter().zip(&self.tokens).filter(|it| *it.0 >= HEARD / 2);
         100 * shared < LEAST_SHARED_PERCENT * self.iter().map(|it| it.own[1] + 1 - it.own[0]).sum::<u32>()
+            || 100 * well_spanned().filter(|it| *it.1 == 0).count()
+                > MOST_WRONG_PERCENT * well_spanned().count().max(self.tokens.len() / 2)
     }
 
     /// For each link, the allele that replaces it, if any outvotes the read. The best supported are taken first.

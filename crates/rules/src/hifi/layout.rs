@@ -30,6 +30,9 @@ const LATER_PASSES: usize = 3;
 /// A draft with this percentage of the usual depth is of a deep molecule.
 const FIRST_PERCENT: u128 = 2000;
 
+/// No draft has more compressed bases, which is about 1.5 Gb.
+const LONGEST_DRAFT: i64 = 1 << 30;
+
 /// An end remembers so many reads that it overlaps, by at least so many compressed bases.
 const MOST_OVERLAPPED: usize = 16;
 const LEAST_OVERLAPPED: u32 = 1500;
@@ -106,9 +109,30 @@ impl Draft {
     }
 }
 
+/// Ends each draft before its places outgrow their 32 bits, and adds the rest as further drafts.
+pub(super) fn divide_too_long(drafts: &mut Vec<Draft>) {
+    let mut number = 0;
+    while let Some(draft) = drafts.get_mut(number) {
+        if draft.span() > LONGEST_DRAFT {
+            let (len, cut) =
+                (draft.members.len(), positions(&draft.members).partition_point(|&it| it < LONGEST_DRAFT / 2));
+            let part = |range| Draft {
+                members: draft.part(range, false),
+                is_alternate: draft.is_alternate,
+                ..Draft::default()
+            };
+            let rest = part(cut..len);
+            *draft = part(0..cut);
+            drafts.push(rest);
+        }
+        number += 1;
+    }
+}
+
 impl Graph {
-    /// Cleans the graph and gives its paths: circles and deep molecules, the heaviest first, and then the others, the longest first. After them come the alternates: the short paths of what cleaning has
-    /// removed. A long one may have lain between two repeats that another chromosome has too, so purging decides about it.
+    /// Cleans the graph and gives its paths: circles and deep molecules, the heaviest first, and then the others, the longest first.
+    /// After them come the alternates: the short paths of what cleaning has removed. A long one may have lain between two repeats that
+    /// another chromosome has too, so purging decides about it.
     ///
     /// Cleaning only decides which reads are laid out together. Each ends in a draft, unless its path is too thin to be true.
     pub fn lay_out(mut self, options: &Options) -> Vec<Draft> {
@@ -145,7 +169,9 @@ impl Graph {
                 has_support(graph, path, ALLELE_PERCENT * usual_support)
                     .then(|| !is_cleaned || !is_kept && graph.draft(path, false).span() < LONGEST_REMOVED)
             };
-            drafts.extend(self.drafts(usual, is_cleaned, is_alternate));
+            let is_short_circle = |draft: &Draft| draft.is_circular && draft.span() < LONGEST_REMOVED;
+            let removed = self.drafts(usual, is_cleaned, is_alternate).into_iter();
+            drafts.extend(removed.map(|it| Draft { is_alternate: it.is_alternate || is_short_circle(&it), ..it }));
         }
         first.sort_by_cached_key(|draft| Reverse(draft.weight()));
         drafts.sort_by_cached_key(|draft| (draft.is_alternate, Reverse(draft.span())));
@@ -176,6 +202,7 @@ impl Graph {
             aside.extend(path.into_iter().filter(|_| is_alternate != Some(false)));
         }
         aside.into_iter().for_each(|vertex| self.set_aside(vertex));
+        divide_too_long(&mut drafts);
         drafts
     }
 

@@ -202,6 +202,10 @@ impl Tile {
         reads.sort_unstable_by_key(|read| (read.first, read.vote.id, read.vote.ballot));
         let firm = firm_cuts(&reads, tokens.len(), [start, end], self.is_terminal);
         let mut pieces = vec![Piece::default()];
+        // Too few reads have any of the draft, so what one of them has beyond it is no end of a molecule.
+        if firm.len() < 2 && self.is_terminal == [true; 2] {
+            return pieces;
+        }
         if firm.first() != Some(&start) && !self.is_terminal[0] {
             pieces.push(Piece::default());
         }

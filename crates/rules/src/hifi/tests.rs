@@ -163,3 +163,15 @@ fn a_few_errors_between_two_alleles_do_not_make_the_consensus() {
     consensus(&[vec![one; 7], vec![other; 6], vec![short; 2]].concat(), &mut bases);
     assert_eq!(bases, one);
 }
+
+#[test]
+fn no_draft_is_too_long_for_its_places() {
+    let node = |id| Node { id, span: 700_000, weight: 4, support: 20, copy_tenths: 10 };
+    let arcs = (0..3999).flat_map(|id| {
+        let arc = Arc { to: Vertex::new(id + 1, false), overlap: 100_000, ..Arc::default() };
+        [(Vertex::new(id, false), arc), arc.mirrored(Vertex::new(id, false))]
+    });
+    let drafts = Graph::new((0..4000).map(node).collect(), arcs.collect()).lay_out(&Options::DEFAULT);
+    assert!(drafts.iter().all(|it| it.span() <= 1 << 30));
+    assert_eq!(drafts.iter().map(|it| it.members.len()).sum::<usize>(), 4000);
+}

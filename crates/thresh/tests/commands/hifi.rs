@@ -205,3 +205,29 @@ fn noisy_reads_are_refused_with_the_reason() {
         assert!(!sandbox.path("out/contigs.fa").exists());
     }
 }
+
+#[test]
+fn reads_that_are_given_twice_do_not_hide_low_coverage() {
+    let sandbox = plant("--ploidy 1 --genome-size 600k --heterozygosity 0 --long-reads hifi --long-coverage 8");
+    let reads = sandbox.read("long.fq");
+    let twice = reads.lines().skip(1).step_by(4).flat_map(|it| [it, it]).enumerate();
+    sandbox.write("twice.fa", String::from_iter(twice.map(|(name, it)| format!(">{name}\n{it}\n"))));
+    sandbox.run("assemble -t 2 --nodes 2 -o out twice.fa");
+    let run = sandbox.json("out/run.json");
+    assert!((run["hifi"]["coverage"].as_f64().unwrap() - 8.0).abs() < 1.0, "{}", run["hifi"]);
+    assert_eq!(run["warning_codes"], json!(["low-coverage"]));
+}
+
+/// This is open: see `journal/bugs/evaluate-takes-miscounted-runs-of-hifi-reads-for-missing-sequence.md`.
+#[test]
+#[should_panic = "the true genome lacks"]
+fn the_true_genome_is_expected_to_lack_sequence_by_its_hifi_reads() {
+    let sandbox = Sandbox::new();
+    let genome = "--profile cereal --genome-size 2M --organelles 0 --families-per-mb 1 --satellites 0.125";
+    sandbox.run(&format!("simulate -t 2 {genome} --coverage 0 --long-reads hifi --long-coverage 30 -o ."));
+    sandbox.run("evaluate -t 2 --assembly genome.fa -o out long.fq");
+    let run = sandbox.json("out/run.json");
+    let amounts = ["estimated_kmers_without_errors", "estimated_kmers"].map(|it| run[it]["missing"].as_u64());
+    let missing = amounts[0].or(amounts[1]).unwrap();
+    assert!(missing < 2000, "the true genome lacks {missing} bases");
+}

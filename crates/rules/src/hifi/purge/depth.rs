@@ -18,6 +18,10 @@ const WINDOW_MEMBERS: usize = 64;
 const AMPLE_DEPTH: i64 = DEPTH_SPAN / 400;
 /// The pairs are haplotypes if they and the sequence that is as deep as both are this percentage of what has either depth.
 const DIPLOID_PERCENT: i64 = 70;
+/// If over this percentage of that is as deep as both, it has the depth of one copy, though the haplotypes of the rest are not found.
+const HOMOZYGOUS_PERCENT: i64 = 22;
+/// The pairs are no haplotypes if purging them would leave less than this percentage of a stated size.
+const LEFT_PERCENT: i64 = 70;
 /// A sample is heterozygous if those are this percentage of it. In any other, only the runs count whose own depths show it.
 const HETEROZYGOUS_PERCENT: i64 = 50;
 /// From this percentage on, they tell the depth better than the windows, which may hold both half and whole depths.
@@ -85,15 +89,26 @@ impl Depths {
         };
         let span = |all: &[Stretch]| all.iter().map(|it| it[1]).sum::<i64>();
         let (pairs, halves) = (near(pairs, side), span(&near(&windows, side)));
-        let wholes = near(&windows, 2 * side).iter().filter(|it| 2 * it[0] >= 3 * side).map(|it| it[1]).sum::<i64>();
+        let mut deeper = near(&windows, 2 * side);
+        deeper.retain(|it| 2 * it[0] >= 3 * side);
+        let wholes = span(&deeper);
         // Close subgenomes look just like haplotypes, but make the genome as large as the drafts.
         let fits_size = stated.genome_span.map(|size| 3 * drafts.iter().map(Draft::span).sum::<i64>() <= 4 * size);
-        let are_haplotypes = fits_size != Some(true)
-            && (200 * (span(&pairs) + wholes) >= DIPLOID_PERCENT * (halves + 2 * wholes)
-                || stated.genome_span.is_some_and(|size| 3 * span(&pairs) >= size));
+        let is_diploid = 200 * (span(&pairs) + wholes) >= DIPLOID_PERCENT * (halves + 2 * wholes);
+        // What is left of these depths must still make the stated size. Two subgenomes run alongside for at most half of that.
+        let leaves_size = |size: i64| 100 * (halves + wholes - span(&pairs)) >= LEFT_PERCENT * size;
+        let may_be_haplotypes = fits_size != Some(true) && stated.genome_span.is_none_or(leaves_size);
+        let are_haplotypes =
+            may_be_haplotypes && (is_diploid || stated.genome_span.is_some_and(|size| 20 * span(&pairs) >= 11 * size));
         let percent = 200 * pairs.iter().map(mass).sum::<i64>() / windows.iter().map(mass).sum::<i64>().max(1);
         let are_telling = percent >= TELLING_PERCENT && 3 * window >= 2 * side;
-        let copy = if are_haplotypes && are_telling { window.max(2 * side) } else { window };
+        let are_wholes_many =
+            may_be_haplotypes && 100 * wholes > HOMOZYGOUS_PERCENT * (halves + wholes) && 3 * window >= 2 * side;
+        let copy = match (are_haplotypes && are_telling, are_wholes_many) {
+            (true, _) => window.max(2 * side),
+            (false, true) => window.max(usual(&deeper)),
+            (false, false) => window,
+        };
         Self { copy, window, side, is_heterozygous: are_haplotypes && percent >= HETEROZYGOUS_PERCENT, fits_size }
     }
 }

@@ -15,7 +15,7 @@ use self::depth::{DEPTH_SPAN, Depths, weight_and_span};
 use self::pieces::Pieces;
 use super::COMPRESSED_PERCENT;
 use super::alleles::{Allele, SECTION, Site};
-use super::layout::Draft;
+use super::layout::{Draft, divide_too_long};
 use crate::{Haplotypes, Options};
 
 /// Haplotypes differ by insertions of up to so many compressed bases.
@@ -103,6 +103,17 @@ impl Run {
             beyond(own, side) - beyond(other.site, side ^ usize::from(other.is_reversed))
         };
         !drafts[self.ends[0].other.site.draft as usize].is_circular && overhang(0).max(overhang(1)) > self.span()
+    }
+
+    /// Whether a later run of its draft goes on along the same, after a stretch of about one length in both.
+    /// The haplotypes are then only too far apart there to share markers.
+    pub fn resumes_in(&self, later: &Self) -> bool {
+        let (from, to) = (self.ends[1], later.ends[0]);
+        let own = i64::from(to.own.position - from.own.position);
+        self.may_join
+            && later.may_join
+            && from.course() == to.course()
+            && 2 * (to.diagonal() - from.diagonal()).abs() < own
     }
 
     fn is_twin(&self) -> bool {
@@ -209,7 +220,7 @@ pub fn purged(
         // An organelle or an amplicon is written once, though its recurring errors are as deep as the genome.
         let is_in_molecule = |it: &&Allele| {
             let other = it.other.site.draft as usize;
-            (drafts[other].is_circular || depths[other] > DEEPER_TIMES * depths[number])
+            (drafts[other].is_circular || is_variant[other] || depths[other] > DEEPER_TIMES * depths[number])
                 && usize::from(it.shared_percent) >= NEAR_PERCENT
         };
         is_variant[number] =
@@ -252,6 +263,7 @@ pub fn purged(
         pieces.follow_links(&runs, &drafts, is_novel);
     }
     let (mut contigs, rest) = (pieces.joined(&drafts), pieces.rest(&runs, &drafts));
+    divide_too_long(&mut contigs);
     contigs.sort_by_cached_key(|draft| Reverse(draft.span()));
     let copy_percent = (100 * depths.copy
         / depth::usual(&Vec::from_iter(contigs.iter().map(|it| depth::stretch(&it.members)))).max(1))

@@ -153,6 +153,7 @@ impl Pieces {
             others[1] = others[1].filter(|it| others[0].is_none_or(|first| first.0 != it.0));
             let least_len = match (0..2).filter(|&side| others[side].is_some()).count() {
                 2 => 0,
+                _ if beside[0].zip(beside[1]).is_some_and(|(one, other)| one.resumes_in(other)) => continue,
                 _ if is_other_haplotype && (0..2).any(|side| beside[side].is_some() && others[side].is_none()) => {
                     LONGEST_INSERTION
                 }
