@@ -104,7 +104,10 @@ pub fn is_named_for_orphans(path: &str) -> bool {
     let name = path.rsplit('/').next().unwrap_or(path).to_ascii_lowercase();
     let is_telling = |word: &str| word != "se" && WORDS.contains(&word) || word.ends_with("1u") || word.ends_with("2u");
     ["unpair", "orphan", "singleton"].iter().any(|word| name.contains(word))
-        || name.split(|it: char| !it.is_ascii_alphanumeric()).skip(1).any(is_telling)
+        || name
+            .split(|it: char| !it.is_ascii_alphanumeric())
+            .enumerate()
+            .any(|(at, word)| (at > 0 || word.len() > 3) && is_telling(word))
 }
 
 /// Whether the mark at this place is more than a part of a longer number or word, as in `_12` or `cultivar1`.
@@ -122,7 +125,7 @@ mod tests {
 
     #[test]
     fn one_file_is_named_for_orphans_only_by_a_mark_of_its_own() {
-        let names = ["a_2U.fq", "a_R1.un.fq", "unpaired.fq", "a.fq", "u.fq", "a_SE.fq", "s3://bucket/singletons/"];
+        let names = ["a_2U.fq", "a_R1.un.fq", "singles.fq", "a.fq", "u.fq", "a_SE.fq", "s3://bucket/singletons/"];
         assert_eq!(names.map(is_named_for_orphans), [true, true, true, false, false, false, false]);
     }
 

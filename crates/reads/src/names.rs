@@ -51,9 +51,7 @@ impl<'a> Template<'a> {
     #[inline]
     fn without_comment(name: &[u8]) -> &[u8] {
         let before_comment = |flag: usize| match name.split_at(flag.checked_sub(3)?) {
-            (shared, [mark, b'1'..=b'4', b':', _, b':', b'0'..=b'9', ..]) if !mark.is_ascii_alphanumeric() => {
-                Some(shared)
-            }
+            (shared, [mark, b'1'..=b'4', b':', _, b':', ..]) if !mark.is_ascii_alphanumeric() => Some(shared),
             _ => None,
         };
         memchr::memchr2_iter(b'N', b'Y', name).find_map(before_comment).filter(|it| !it.is_empty()).unwrap_or(name)
@@ -136,6 +134,7 @@ mod tests {
             ["M1:7:FC:1:1101:15:#_forward/1", "M1:7:FC:1:1101:15:#_reverse/2"],
             ["M1:7:FC:1:1101:15:#.1:N:0:ACGT+TTGA~0/1", "M1:7:FC:1:1101:15:#.2:N:0:ACGT+TTGA~0/2"],
             ["M1:7:FNY:1:1101:15:#|1:N:0:7_ACGT", "M1:7:FNY:1:1101:15:#|3:Y:0:7_ACGT"],
+            ["M1:7:FC:1:1101:15:#_1:N::ACGT", "M1:7:FC:1:1101:15:#_2:N::ACGT"],
             ["read#_R1", "read#_R2"],
             ["read#.f", "read#.r"],
             ["read#-1", "read#-2"],

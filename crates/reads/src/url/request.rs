@@ -11,7 +11,7 @@ use ureq::unversioned::transport::{ConnectProxyConnector, Connector, TcpConnecto
 use ureq::{Agent, Body, BodyReader};
 
 use super::names::{S3, url_of};
-use super::retry::{may_pass, may_pass_after, note_answer};
+use super::retry::{busy, may_pass, note_answer};
 use super::tls::Tls;
 use super::{route, s3};
 
@@ -129,7 +129,7 @@ fn refusal(status: StatusCode, pause: Option<Duration>) -> io::Error {
             ErrorKind::PermissionDenied,
             format!("{answer}, so its credentials or its signature may be missing or have expired"),
         ),
-        408 | 429 | 500.. => may_pass_after(answer, pause),
+        408 | 429 | 500.. => busy(answer, pause),
         _ => io::Error::other(answer),
     }
 }

@@ -1,6 +1,7 @@
 //! Tries a request again after errors that may pass, for as long as its command may pause.
 //!
-//! A server fails for all hosts at once. So a node waits for it here, and does not report a fault of its own, for which it would be left out.
+//! A server that says it is busy is so for all hosts, and a node that waits for it shows activity, so as not to be left out. Any other
+//! failure may be of this host's way to it, and the others go on without a node that holds them up.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -24,15 +25,15 @@ const TIME_AS_DOWN: Duration = Duration::from_secs(2);
 const MAY_PASS: ErrorKind = ErrorKind::StaleNetworkFileHandle;
 
 static LIMIT: Mutex<Option<Duration>> = Mutex::new(None);
-/// The servers that have ever answered, each with the time since which all tries have failed.
+/// The servers that have ever answered, each with the time since which it has said that it is busy.
 static HAVE_ANSWERED: Mutex<BTreeMap<String, Option<Instant>>> = Mutex::new(BTreeMap::new());
 /// When each server has last failed all tries, and how.
 static DOWN: Mutex<BTreeMap<String, (Instant, String)>> = Mutex::new(BTreeMap::new());
 
-/// An error that may pass, with the pause that its server has asked for.
+/// That a server has said that it is busy, with any pause that it has asked for.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-struct Passing(String, Option<Duration>);
+struct Busy(String, Option<Duration>);
 
 /// Has all later requests of this process tried for so long, unless a shorter limit has been set.
 pub fn retry_for(pause_limit: Duration) {
@@ -41,11 +42,11 @@ pub fn retry_for(pause_limit: Duration) {
 }
 
 pub(super) fn may_pass(words: impl Into<String>) -> io::Error {
-    may_pass_after(words.into(), None)
+    io::Error::new(MAY_PASS, words.into())
 }
 
-pub(super) fn may_pass_after(words: String, pause: Option<Duration>) -> io::Error {
-    io::Error::new(MAY_PASS, Passing(words, pause))
+pub(super) fn busy(words: String, pause: Option<Duration>) -> io::Error {
+    io::Error::new(MAY_PASS, Busy(words, pause))
 }
 
 /// Whether it is the failure of a server that may come back.
@@ -57,7 +58,7 @@ pub(super) fn note_answer(name: &str) {
     HAVE_ANSWERED.lock().entry(server_of(name).to_owned()).or_default();
 }
 
-/// For how long servers have been failing. Each counts only up to the limit, so that a job still ends.
+/// For how long servers have been busy. Each counts only up to the limit, so that a job still ends.
 pub(super) fn seconds_of_outages() -> u64 {
     let limit = LIMIT.lock().unwrap_or(USUAL_LIMIT);
     HAVE_ANSWERED.lock().values().flatten().map(|since| since.elapsed().min(limit).as_secs()).sum()
@@ -72,14 +73,13 @@ pub(super) fn with_retries<T>(name: &str, mut attempt: impl FnMut() -> io::Resul
     let (mut first_failure, mut own_pause) = (None, PAUSES[0]);
     loop {
         let result = attempt();
-        let has_failed = result.as_ref().is_err_and(is_passing);
-        let since = |since: &mut Option<_>| *since = has_failed.then(|| since.unwrap_or_else(Instant::now));
-        let has_answered = HAVE_ANSWERED.lock().get_mut(server).map(since).is_some();
+        let refusal = result.as_ref().err().and_then(|it| it.get_ref()?.downcast_ref::<Busy>()).map(|it| it.1);
+        let since = |since: &mut Option<_>| *since = refusal.map(|_| since.unwrap_or_else(Instant::now));
+        let (has_answered, told) = (HAVE_ANSWERED.lock().get_mut(server).map(since).is_some(), refusal.flatten());
         let error = match result {
-            Err(error) if has_failed => error,
+            Err(error) if is_passing(&error) => error,
             result => return result,
         };
-        let told = error.get_ref().and_then(|it| it.downcast_ref::<Passing>()?.1);
         let limit = LIMIT.lock().map_or(told.map_or(USUAL_LIMIT, |_| LIMIT_IF_TOLD), |it| it.max(USUAL_LIMIT));
         let limit = if has_answered { limit } else { limit.min(LIMIT_IF_UNKNOWN) };
         // Hosts that were turned away together should not come back together.
@@ -105,4 +105,10 @@ fn warn_now_and_then(name: &str, error: &io::Error, limit: Duration) {
         *latest = Some(Instant::now());
         tracing::warn!("{name}: {error}; trying again for up to {} s", limit.as_secs());
     }
+}
+
+/// Whether the time of an object's server counts in [`seconds_of_outages`].
+#[cfg(test)]
+pub(super) fn is_busy(name: &str) -> bool {
+    HAVE_ANSWERED.lock().get(server_of(name)).is_some_and(Option::is_some)
 }

@@ -166,3 +166,19 @@ fn a_thread_keeps_only_its_latest_replies_open() {
     }
     assert_eq!([3 << 20, 2 << 20, 1 << 20].map(|start| requests_for(start + (64 << 10))), [0, 0, 1]);
 }
+
+#[test]
+fn waiting_counts_as_activity_only_if_the_server_has_said_that_it_is_busy() {
+    for (fault, counts) in [(Fault::HangsUp, false), (Fault::Status(503), true)] {
+        let (url, served) = serve(fasta(9, 10), "reads");
+        let object = Object::open(url.as_ref()).unwrap();
+        served.lock().faults = vec![Some(fault); 7];
+        let reader = std::thread::spawn(move || object.read_exact_at(&mut [0], 0).unwrap());
+        let mut has_counted = false;
+        while !reader.is_finished() {
+            has_counted |= retry::is_busy(&url);
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        assert_eq!(has_counted, counts);
+    }
+}

@@ -193,7 +193,11 @@ impl FileReader<'_> {
         let source = &self.sources[source];
         match self.files.get(source.declared.name.as_str()).map(|file| &file.kind) {
             Some(SourceKind::File(facts)) if !facts.are_current(&source.declared.files(), self.stamper) => {
-                Err(Interrupted::Local(format!("{source} was modified or moved while it was being read")))
+                let failure = |path: &&str| (self.stamper)(path.as_ref()).err().filter(thresh_reads::url::is_passing);
+                Err(Interrupted::Local(match source.declared.files().files().find_map(failure) {
+                    Some(error) => format!("{source} cannot be read: {error}"),
+                    None => format!("{source} was modified or moved while it was being read"),
+                }))
             }
             _ => Ok(()),
         }
