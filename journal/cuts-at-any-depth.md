@@ -35,6 +35,7 @@ So the tests' repeats now have at most a 400th of the genome, and the manual sta
 
 Doubted cuts within 10 kb of an end or of each other left crumbs that did not find their way back: 1.1 lasting cuts in each of 69 sound samples. With 50 kb on either side there are none,
 but for 2 in each sample of the hard generator, where a rival in the same compartment blocks the way back.
+That margin [left the misjoins of short contigs](bugs/misjoins-of-short-contigs-stay.md), and is now 15 kb.
 
 ## Deep sequence
 
@@ -81,3 +82,37 @@ It had 3,000 ends, which is 120 kb at 10x and 30 kb at 40x. These are at 40x, an
 The blocks at first moved in that window too. A test with chromosomes of 2 Mb then had two contigs at the wrong telomere, so they keep the narrower one.
 
 Asking that a region have 90% of the genome to measure its background, and not half, changed little: 91.1/90.7/1.00 at 110 kb.
+
+## Each special case switched off
+
+These are 38 samples of sound long contigs and 17 of short ones, at 10x but for the yeast, with the seeds 300 to 327 and the rules of `72c9541d`. Each cell ends with its chimeras.
+
+| Without | Long contigs | Short contigs | Samples that moved |
+|---|---|---|---|
+| Nothing | 91.6/91.4/1.41, 4 | 77.3/71.1/0.83, 3 | |
+| The likeness | 90.8/90.5/3.65, 11 | 76.6/69.5/12.90, 7 | 20 |
+| The whole audit | 93.9/92.9/2.21, 7 | 88.5/81.3/0.23, 2 | 34 |
+| Weak joins by their rivals | 90.4/90.1/0.15, 2 | 65.0/59.0/1.05, 3 | 29 |
+| Auditing loose joins | 92.0/91.8/0.74, 3 | 74.1/67.8/0.77, 3 | 22 |
+| Faint flanks | 91.7/91.5/0.82, 4 | 73.7/67.7/0.83, 3 | 19 |
+| One weak join of a short scaffold in a pass | 91.7/91.5/1.41, 4 | 79.7/73.1/0.84, 3 | 14 |
+| Refuting by the outer zones | 92.2/92.0/1.41, 4 | 79.7/73.3/0.84, 3 | 11 |
+| The tips | 91.8/91.3/1.41, 4 | 78.6/72.0/0.84, 3 | 11 |
+| The review | 91.8/91.6/1.41, 4 | 77.0/70.9/0.87, 3 | 10 |
+| The wings | 91.5/91.3/1.41, 4 | 76.8/70.5/0.57, 3 | 9 |
+| The stages of the review | 91.6/91.4/1.41, 4 | 75.4/69.4/0.84, 3 | 4 |
+| `is_enough` | 91.7/91.4/1.41, 4 | 77.6/71.4/0.83, 3 | 4 |
+| Strong flanks alone | 91.6/91.4/1.41, 4 | 76.5/70.5/0.17, 2 | 3 |
+| Rivals that block | 91.6/91.4/1.41, 4 | 77.2/71.1/0.84, 3 | 3 |
+| Assigning short parts | 91.6/91.4/1.41, 4 | 77.3/71.3/0.76, 1 | 2 |
+| Territories | 91.6/91.4/1.41, 4 | 77.7/71.6/0.83, 3 | 1 |
+| `is_gap` | 91.6/91.5/1.41, 4 | 77.3/71.2/0.83, 3 | 1 |
+| `are_telomeres` | 91.6/91.4/1.41, 4 | 77.3/71.1/0.83, 3 | 0 |
+
+The last three can probably go. **None has been deleted.** These samples have no collapsed duplication and no missing homoeologue, for which [many of the cases were made](flanks.md), so those should be modelled first.
+
+## What is left
+
+- A misjoin at a repeat of about a 400th of the genome or more can stay.
+- Two chromosomes without telomeres were fused in 1 of 24 samples of whole ones, and mixed in some samples of pieces. The hard generator fuses up to four.
+- As positions alone, 16 Gb in 21 chromosomes with twelve misjoins and a plastid were all in order at 2x, before the last changes to the cuts.

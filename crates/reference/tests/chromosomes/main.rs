@@ -8,12 +8,13 @@ mod library;
 mod score;
 
 use rayon::prelude::*;
+use thresh_dna::mix;
 use thresh_reference::chromosomes::order_by_contacts;
 use thresh_rules::chromosomes::outline::Outline;
 use thresh_rules::chromosomes::regions::Bounds;
 
 use crate::assembly::{Assembly, Contigs, Flaws};
-use crate::library::{Library, Nucleus};
+use crate::library::{Library, Nucleus, Place};
 use crate::score::Score;
 
 /// About what 1x of Hi-C gives.
@@ -109,9 +110,66 @@ fn fused_telomeres_are_cut() {
 }
 
 #[test]
+fn sound_chromosomes_that_are_mostly_repeats_stay_whole() {
+    let lens = [4_000_000; 6];
+    for (seed, contacts) in [(1, 500_000), (2, 500_000), (3, 1_200_000)] {
+        let mut assembly = Assembly::new(&lens, Contigs::Whole, NO_TELOMERES, seed);
+        let library = Library { lens: &lens, nucleus: Nucleus::FOLDED, seed };
+        let is_unique =
+            |(chromosome, at): Place| mix(seed << 50 | (chromosome as u64) << 40 | (at / 8000)).is_multiple_of(5);
+        let contacts = assembly.place(library.contacts(contacts).filter(|it| it.iter().copied().all(is_unique)));
+        let score = Score::of(&assembly, &order_by_contacts(&assembly.contigs, &contacts, Bounds::USUAL).0);
+        assert!(score.ordered > 99.9, "{seed}: {score:.2?}");
+    }
+}
+
+#[test]
+fn a_chromosome_is_joined_across_an_array_of_telomeric_units() {
+    let lens = [6_000_000; 6];
+    let mut assembly = Assembly::new(&lens, Contigs::Whole, SOUND, 1);
+    let halves = assembly.contigs.iter().flat_map(|it| {
+        let middle = it.bases.start + 2_500_000;
+        [(it.bases.start..middle, [true, true]), (middle..it.bases.end, [false, true])]
+    });
+    let halves = Vec::from_iter(halves.map(|(bases, telomeres)| Outline { bases, telomeres, gaps: Vec::new() }));
+    let mut contacts = assembly.place(Library { lens: &lens, nucleus: Nucleus::FOLDED, seed: 2 }.contacts(500_000));
+    contacts.retain(|it| it.iter().all(|at| (at % lens[0]).abs_diff(2_500_000) > 25_000));
+    let score = Score::of(&assembly, &order_by_contacts(&halves, &contacts, Bounds::USUAL).0);
+    assert!(score.ordered > 99.9, "{score:.2?}");
+}
+
+#[test]
+fn misjoins_in_short_contigs_are_cut() {
+    let lens = [4_000_000; 7];
+    let mut assembly = Assembly::new(&lens, Contigs::Short, SOUND, 1);
+    let (mut contigs, mut misjoins) = (assembly.contigs.clone(), 0);
+    contigs.dedup_by(|next, last| {
+        let are_long = [&*next, &*last].iter().all(|it| (25_000..50_000).contains(&(it.bases.end - it.bases.start)));
+        misjoins += usize::from(are_long);
+        are_long.then(|| last.bases.end = next.bases.end).is_some()
+    });
+    let contacts = assembly.place(Library { lens: &lens, nucleus: Nucleus::FOLDED, seed: 2 }.contacts(500_000));
+    let score = Score::of(&assembly, &order_by_contacts(&contigs, &contacts, Bounds::USUAL).0);
+    assert!(misjoins > 20 && score.chimeras == 0 && score.wrong < 1.0, "{misjoins}: {score:.2?}");
+}
+
+#[test]
 fn a_thin_library_and_short_contigs_keep_their_floors() {
     Case::new((21, 84), Contigs::Long, SOUND, 3).holds(97.0);
     Case::new((6, 36), Contigs::Short, SOUND, 10).holds(80.0);
+}
+
+#[test]
+#[should_panic(expected = "chimeras: 2")]
+fn a_misjoin_at_a_repeat_of_a_fortieth_of_the_genome_is_expected_to_stay() {
+    let lens = [6_000_000; 4];
+    let mut assembly = Assembly::new(&lens, Contigs::Whole, NO_TELOMERES, 1);
+    let fused = |two: &[Outline]| Outline { bases: two[0].bases.start..two[1].bases.end, ..two[0].clone() };
+    let contigs = Vec::from_iter(assembly.contigs.chunks(2).map(fused));
+    let mut contacts = assembly.place(Library { lens: &lens, nucleus: Nucleus::FOLDED, seed: 2 }.contacts(340_000));
+    contacts.retain(|it| it.iter().all(|at| (at % (2 * lens[0])).abs_diff(lens[0]) > 300_000));
+    let score = Score::of(&assembly, &order_by_contacts(&contigs, &contacts, Bounds::USUAL).0);
+    assert!(score.chimeras == 0, "{score:.2?}");
 }
 
 #[test]
@@ -142,4 +200,10 @@ fn all_samples_keep_their_floors() {
     assert!(chimeric.is_empty(), "{chimeric:#?}");
     assert!(means.iter().all(|&[ordered, _]| ordered > 88.0) && means[1][1] < 0.3, "{means:?}");
     assert!(means.windows(2).all(|two| two[1][1] < two[0][1] + 0.05), "{means:?}");
+}
+
+#[test]
+#[ignore = "it takes 5 GB"]
+fn sixteen_gigabases_give_their_chromosomes() {
+    Case::new((21, 16_000), Contigs::Long, BOTH, 2).holds(99.0);
 }

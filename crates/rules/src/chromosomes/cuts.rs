@@ -20,12 +20,16 @@ const CLASSES: usize = BANDS[BANDS.len() - 1].end;
 /// A place is cut if a band has less than this share of the expected contacts, on top of this share of what it would have if all
 /// contacts were random.
 const WEAK: [f64; 2] = [0.15, 0.7];
-/// The border of two compartments may have as few. So the cut is [doubted](Tip::Doubted) unless the band has less than these shares,
+/// The border of two compartments may have as few. So the cut is [doubted](Tip::Doubted) unless the band, alone or with the next, has less than these shares,
 /// even if its contacts were so many standard deviations more.
 const SURE: [f64; 2] = [0.12, 0.5];
 const DEVIATIONS: f64 = 2.0;
+/// That takes so many expected contacts.
+const LEAST_SURE: f64 = 16.0;
+/// Unless twice those deviations would do, the next band must have no more than these shares. Or the few contacts were a matter of chance.
+const NEXT: [f64; 2] = [0.3, 0.7];
 /// A doubted cut leaves the usual ends of so many bases on either side. A shorter piece might not find its way back.
-const SHORTEST_DOUBTED_BASES: u64 = 50_000;
+const SHORTEST_DOUBTED_BASES: u64 = 15_000;
 /// A band is judged only if so many contacts are expected. A near one needs more, since it judges more places by chance.
 const LEAST_EXPECTED: [f64; BANDS.len()] = [20.0, 12.0, 6.0, 6.0, 6.0];
 /// They must also be so many times those by chance.
@@ -41,6 +45,24 @@ impl Rates {
     /// Adds up those of two sets of contigs.
     pub fn merge(self, other: Self) -> Self {
         Self(std::array::from_fn(|class| (self.0[class].0 + other.0[class].0, self.0[class].1 + other.0[class].1)))
+    }
+}
+
+/// The contacts of one band that span a place, those that are expected, and those that it would have if all were random.
+struct Spanning {
+    found: f64,
+    expected: f64,
+    by_chance: f64,
+}
+
+impl Spanning {
+    fn is_sure(&self, deviations: f64) -> bool {
+        self.expected >= LEAST_SURE.max(EXPECTED_OVER_CHANCE * self.by_chance)
+            && self.found + deviations * (self.found + 1.0).sqrt() < self.limit(SURE)
+    }
+
+    fn limit(&self, [share, of_chance]: [f64; 2]) -> f64 {
+        share * self.expected + of_chance * self.by_chance
     }
 }
 
@@ -88,25 +110,40 @@ impl Spans {
         others.map(|bins| u128::from(self.profile.ends_in(bin..bin + 1)) * u128::from(self.profile.ends_in(bins)))
     }
 
-    /// The bins whose starts too few contacts of a band span, from the weakest on. Each comes with whether that is sure.
-    fn weak_bins(&self, band: usize, usual: &Rates, depth: Depth) -> impl Iterator<Item = (usize, bool)> {
+    /// What spans the start of each bin in a band. Nothing does in the one after the last.
+    fn band(&self, band: usize, usual: &Rates, depth: Depth) -> impl Iterator<Item = Spanning> {
         let rates = usual.0.map(|(contacts, pairs)| contacts as f64 / pairs.max(1) as f64);
-        let (mut found, mut pairs, mut weak) = (0, [0; CLASSES], Vec::new());
-        for (bin, changes) in self.changes.iter().enumerate() {
-            let [mut expected, mut by_chance] = [0.0; 2];
-            for class in BANDS[band].clone() {
-                expected += rates[class] * pairs[class] as f64;
-                by_chance += pairs[class] as f64 / depth.ends as f64;
+        let (mut found, mut pairs) = (0, [0; CLASSES]);
+        self.changes.iter().enumerate().map(move |(bin, changes)| {
+            let mut spanning = Spanning { found: f64::from(found), expected: 0.0, by_chance: 0.0 };
+            for class in BANDS.get(band).cloned().unwrap_or_default() {
+                spanning.expected += rates[class] * pairs[class] as f64;
+                spanning.by_chance += pairs[class] as f64 / depth.ends as f64;
                 let [ended, begun] = self.pairs(bin, class);
                 pairs[class] = pairs[class] + begun - ended;
             }
-            let is_below = |found: f64, [share, of_chance]: [f64; 2]| found < share * expected + of_chance * by_chance;
-            if expected >= LEAST_EXPECTED[band].max(EXPECTED_OVER_CHANCE * by_chance) && is_below(found.into(), WEAK) {
-                let most = f64::from(found) + DEVIATIONS * f64::from(found + 1).sqrt();
-                weak.push((f64::from(found + 1) / expected, bin, is_below(most, SURE)));
-            }
-            found += changes[band];
-        }
+            found += changes.get(band).unwrap_or(&0);
+            spanning
+        })
+    }
+
+    /// The bins whose starts too few contacts of a band span, from the weakest on. Each comes with whether that is sure.
+    fn weak_bins(&self, band: usize, usual: &Rates, depth: Depth) -> impl Iterator<Item = (usize, bool)> {
+        let bands = self.band(band, usual, depth).zip(self.band(band + 1, usual, depth));
+        let mut weak = Vec::from_iter(bands.enumerate().filter_map(|(bin, (own, next))| {
+            let both = Spanning {
+                found: own.found + next.found,
+                expected: own.expected + next.expected,
+                by_chance: own.by_chance + next.by_chance,
+            };
+            let is_judged = own.expected >= LEAST_EXPECTED[band].max(EXPECTED_OVER_CHANCE * own.by_chance);
+            let is_sure = [&own, &both].iter().any(|it| it.is_sure(DEVIATIONS));
+            let is_confirmed = next.found <= next.limit(NEXT) + 1.0 || own.is_sure(2.0 * DEVIATIONS);
+            // With few contacts, too few might be left to undo a doubted cut.
+            let is_weak = own.found < own.limit(WEAK) && (is_sure || is_judged && depth.is_ample());
+            let judged = if both.is_sure(DEVIATIONS) { both } else { own };
+            (is_weak && is_confirmed).then(|| ((judged.found + 1.0) / judged.expected, bin, is_sure))
+        }));
         weak.sort_unstable_by(|one, other| one.0.total_cmp(&other.0).then(one.1.cmp(&other.1)));
         weak.into_iter().map(|it| (it.1, it.2))
     }

@@ -7,6 +7,7 @@
 use super::layout::Layout;
 use super::wings::Wings;
 use super::{Expected, Pass, Way};
+use crate::chromosomes::decay::Decay;
 use crate::chromosomes::pieces::Tip;
 use crate::ends::UnitigEnd as End;
 
@@ -56,7 +57,7 @@ impl Layout<'_> {
             if let Some(judge) = &mut judge {
                 judged = std::array::from_fn(|at| judge(ways[at], judged[at].1));
             }
-            judged = std::array::from_fn(|at| self.by_tips(ways[at], judged[at], &best_plain));
+            judged = std::array::from_fn(|at| self.by_tips(ways[at], judged[at], &best_plain, pass.decay));
             for (score, end) in
                 judged.iter().flat_map(|(way, _)| way.ends.map(|end| (way.score, end.number() as usize)))
             {
@@ -69,12 +70,14 @@ impl Layout<'_> {
     }
 
     /// Overrules what the contacts say of a way, if the contigs know better. It takes the best score of each end, before any deduction.
-    fn by_tips(&self, way: Way, judged: (Way, bool), best_plain: &[f64]) -> (Way, bool) {
+    fn by_tips(&self, way: Way, judged: (Way, bool), best_plain: &[f64], decay: &Decay) -> (Way, bool) {
         let tips @ [one, other] = way.ends.map(|end| self.tip(end));
         let is_best = way.ends.iter().all(|end| way.score >= best_plain[end.number() as usize]);
         match one {
             // A contig may also end in such an array within a chromosome, but the next one does not then begin with its other strand.
-            _ if tips.contains(&Tip::Telomere) && (one == other || way.score < SURE_RATIO) => {
+            _ if tips.contains(&Tip::Telomere)
+                && (one == other || judged.0.score > 0.0 && !self.outdoes_telomeres(way.ends, decay)) =>
+            {
                 (Way { score: 0.0, ..way }, false)
             }
             Tip::Doubted(_) if one == other && is_best && !judged.1 => (way, true),

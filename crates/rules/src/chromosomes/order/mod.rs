@@ -11,7 +11,7 @@
 //! The number of chromosomes is not needed: a join is made only if it has a fair share of the contacts of a true one, on
 //! top of what the ends of two chromosomes may have (`ends`). All weak joins between long stretches are then reviewed.
 //!
-//! No end that has a telomere gets a weak join, and a contig whose cut was [doubted](Tip::Doubted) is made whole unless a side has a better partner.
+//! An end that has a telomere is joined only by more contacts than two telomeres have, and a contig whose cut was [doubted](Tip::Doubted) is made whole unless a side has a better partner.
 //!
 //! That gives a draft of the chromosomes, by which each weak join is judged once more (`audit`), and so is each whose `flanks` hardly touch.
 //! Last, the parts with few contacts are given to the chromosomes that those favour (`short`).
