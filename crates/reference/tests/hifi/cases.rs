@@ -226,6 +226,18 @@ fn a_stated_size_keeps_both_subgenomes_if_some_chromosomes_are_heterozygous() {
 }
 
 #[test]
+fn a_few_heterozygous_chromosomes_show_the_others_to_be_subgenomes() {
+    let mut sample = sample(25);
+    let ancestors = [(); 4].map(|()| sample.random(250_000));
+    for number in 0..8 {
+        let one = sample.mutated(&ancestors[number % 4], 0.005);
+        let other = sample.mutated(&one, if [0, 1, 4].contains(&number) { 0.002 } else { 0.0 });
+        sample.add_chromosome(&[&one, &other], 14.0);
+    }
+    check(&sample.judge(), |it| it.uncovered < 0.01);
+}
+
+#[test]
 fn homozygous_chromosomes_tell_the_depth_of_a_copy_beside_distant_haplotypes() {
     let mut sample = sample(24);
     [(300_000, 0.005), (750_000, 0.0), (670_000, 0.03)].into_iter().for_each(|it| sample.add_diploid(it.0, it.1));

@@ -83,11 +83,15 @@ impl Depths {
     /// Each of the `pairs` has the mean depth of its two sides, and the span of one.
     pub fn new(drafts: &[Draft], pairs: &[Stretch], stated: Stated) -> Self {
         let windows = Vec::from_iter(drafts.iter().flat_map(|it| it.members.chunks(WINDOW_MEMBERS)).map(stretch));
-        let (window, side) = (usual(&windows), usual(pairs));
         let near = |all: &[Stretch], depth: i64| {
             Vec::from_iter(all.iter().copied().filter(|it| 3 * it[0] >= 2 * depth && 2 * it[0] < 3 * depth))
         };
         let span = |all: &[Stretch]| all.iter().map(|it| it[1]).sum::<i64>();
+        // If many pairs have half the depth of the usual ones, they are the haplotypes, and those are subgenomes.
+        let (window, side) = (usual(&windows), usual(pairs));
+        let mut thinner = near(pairs, side / 2);
+        thinner.retain(|it| 5 * it[0] < 3 * side);
+        let side = if 3 * span(&thinner) > span(&near(pairs, side)) { usual(&thinner) } else { side };
         let (pairs, halves) = (near(pairs, side), span(&near(&windows, side)));
         let mut deeper = near(&windows, 2 * side);
         deeper.retain(|it| 2 * it[0] >= 3 * side);
