@@ -177,6 +177,7 @@ pub fn configure(folder: &Path) -> Config {
         has_lost_record: false,
         means_saved_streams: true,
         objection: None,
+        may_lack_genomes: false,
         resumed: None,
         spill_dir: folder.into(),
         overflow_dir: None,

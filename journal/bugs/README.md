@@ -9,6 +9,7 @@ not in this repository, since the tests have taken their place.
 - [Adapters on long reads cut sound contigs](adapters-on-long-reads-cut-sound-contigs.md)
 - [CRAM from htsjdk was refused, and the advice gave a truncated file](advice-for-cram-without-md5-ruins-the-file.md)
 - [The advised `seqkit pair` pairs no read](advised-seqkit-command-pairs-no-read.md)
+- [The alternates of an inbred are a seventh of it, and stand for twice their length](alternates-of-an-inbred-are-a-seventh-of-it.md)
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [CRAM of the archive profile stops a started job for memory](archive-cram-stops-a-started-job-for-memory.md)
 - [Archived long reads took a sound table out of the matrix](archived-long-reads-take-a-sound-table-out-of-the-matrix.md)
@@ -38,16 +39,21 @@ not in this repository, since the tests have taken their place.
 - [Blank nodes that name no stream acknowledged `stop`, while the job took reads elsewhere](blank-nodes-that-name-no-stream-acknowledge-a-stop.md)
 - [A peer without its folder let kept reads replace a result of other reads](blank-peer-lets-kept-reads-replace-another-result.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
+- [Two haplotypes in one file hide each other](both-haplotypes-hide-each-other.md)
+- [Ribosomal arrays, very long reads and piped Hi-C exceed the least memory](buckets-of-hifi-reads-and-piped-hi-c-exceed-memory.md)
 - [Cached attributes let `check` pass edited reads](cached-attributes-let-check-pass-edited-reads.md)
 - [A cancelled job of `srun` left one host as its last team](cancelled-job-leaves-one-host-as-its-last-team.md)
 - [Errors of a deep molecule that follow each other made false contigs](chains-of-errors-of-a-deep-molecule-make-contigs.md)
 - [A file that changed while it was read ended the job with 75, and another `--batch-size` was called a changed file](changed-file-asks-for-a-retry-that-cannot-work.md)
 - [The chart of depth against GC was in counts of k-mers](chart-of-depth-is-not-in-the-depth-of-the-table.md)
 - [`check` could not judge an evaluation](check-cannot-judge-an-evaluation.md)
+- [`check` failed for a peer that named no Hi-C](check-failed-for-a-peer-that-named-no-hi-c.md)
+- [`check` failed for a relative that had only been touched](check-failed-for-a-touched-relative.md)
 - [`thresh check` refused a whole result after a command for another result had failed](check-fails-after-a-command-for-another-result.md)
 - [After `evaluate` on kept pairs, `check` failed for every node of `--peers` but the publisher](check-fails-for-other-nodes-after-evaluating-kept-pairs.md)
 - [`check` never passed an evaluation beside a spare copy of a part that was short](check-never-passes-beside-a-short-copy-of-a-part.md)
 - [`check` never passed an evaluation on a host whose only copy of a part was short](check-never-passes-on-the-host-of-a-short-part.md)
+- [`check` passed the old result after `--force` had failed for a missing assembly](check-passed-after-force-failed-for-a-missing-assembly.md)
 - [`check` passed a copied evaluation though every part had been edited](check-passes-a-copied-evaluation-of-edited-parts.md)
 - [`check` passed an evaluation whose parts had changed in size](check-passes-a-part-that-has-changed-its-size.md)
 - [`thresh check` passed an earlier sample's contigs within one Slurm job](check-passes-an-earlier-sample-in-one-slurm-job.md)
@@ -57,6 +63,8 @@ not in this repository, since the tests have taken their place.
 - [Under `--peers`, `thresh check` knew only the reads of the node that had published](check-under-peers-passes-an-earlier-sample.md)
 - [Checkpoints of different stages could have one version](checkpoints-of-two-stages-have-one-version.md)
 - [A chromosome ended a job that had the memory it was told to take](chromosome-ends-a-started-job.md)
+- [The chromosomes of Hi-C are not longest first](chromosomes-are-not-longest-first.md)
+- [Chromosomes that the contigs have fused at their telomeres stay uncut](chromosomes-fused-at-their-telomeres-stay-uncut.md)
 - [A cleaner cost a job batches that its nodes could still read](cleaner-during-a-submit-loses-acknowledged-batches.md)
 - [A cleaner in OUT let a requeued job take other reads](cleaner-in-out-lets-a-requeued-job-take-other-reads.md)
 - [On NFS, batches were acknowledged into deleted files](cleaner-on-nfs-lets-batches-be-acknowledged-into-deleted-files.md)
@@ -79,6 +87,7 @@ not in this repository, since the tests have taken their place.
 - [If a name was used again, a client with only a `--state-dir` still filled the last job](client-with-a-state-dir-fills-the-last-job-of-its-name.md)
 - [A client with the `--state-dir` of a job of `srun` found no job](client-with-the-state-dir-of-srun-finds-no-job.md)
 - [Three merged copies got the size of 1.2](close-hexaploid-gets-a-size-of-neither-reading.md)
+- [Close haplotypes beside distant and homozygous ones are written twice](close-hifi-haplotypes-beside-distant-ones-are-written-twice.md)
 - [Close subgenomes got half or twice their size, with no warning of doubt](close-subgenomes-get-a-wrong-size-in-silence.md)
 - [A closed stream acknowledged other reads while the only node that knew it was left out](closed-stream-acknowledges-other-reads.md)
 - [A closed stream acknowledged other reads while its list could not be read](closed-stream-says-saved-for-other-reads.md)
@@ -90,8 +99,10 @@ not in this repository, since the tests have taken their place.
 - [A colleague's list named the user's private reads](colleagues-list-names-private-reads.md)
 - [After `gzip contigs.fa`, another sample's kept reads replaced the result](compressed-contigs-let-another-samples-reads-in.md)
 - [Concatenated mates were single reads without a warning](concatenated-mates-are-single-reads-without-a-warning.md)
+- [The contacts of deep Hi-C exceed `--memory`](contacts-of-deep-hi-c-exceed-memory.md)
 - [A container refused the user's reads behind the site's link](container-refuses-own-reads-behind-the-sites-link.md)
 - [A contaminant at nearly half of the genome's depth is counted as genome](contaminant-near-half-depth-counts-as-genome.md)
+- [A contig that Hi-C turns or moves is not listed as unlike the relative](contig-that-hi-c-turns-or-moves-is-not-unlike-the-relative.md)
 - [A copied lane filled the matrix with errors](copied-lane-fills-the-matrix-with-errors-and-has-no-warning-code.md)
 - [The copier asked only the dead nodes of a lost rack](copier-asks-only-the-dead-nodes-of-a-lost-rack.md)
 - [After a rack's short absence, both copies of a batch stayed in the other](copies-stay-in-one-rack.md)
@@ -101,6 +112,7 @@ not in this repository, since the tests have taken their place.
 - [Corrupt gzip in a pipe spoilt its stream](corrupt-gzip-in-a-pipe-spoils-the-stream.md)
 - [`count` accepts a cut or foreign file of mates](count-accepts-a-cut-or-foreign-file-of-mates.md)
 - [`count` and `evaluate` delete the only copy of kept reads](count-deletes-kept-reads-whose-file-is-gone.md)
+- [CRAM at a URL was fetched four to six times](cram-at-a-url-is-fetched-many-times.md)
 - [CRAM loses the read groups that its header lacks](cram-loses-read-groups-that-its-header-lacks.md)
 - [CRAM of a draft genome exceeds `--memory`](cram-of-a-draft-genome-exceeds-memory.md)
 - [Adding `cram_reference` to the workflow redid the samples that have no CRAM](cram-reference-redoes-every-sample.md)
@@ -113,7 +125,12 @@ not in this repository, since the tests have taken their place.
 - [CRAM with `lossy_names` and numbered reads is refused](cram-without-names-is-refused.md)
 - [One crash loses acknowledged reads where the site wipes scratch space](crash-of-the-scripts-host-loses-acknowledged-reads.md)
 - [A step that left two folders of a single host unread was not refused](crowded-host-is-not-refused-if-the-job-once-had-another.md)
+- [A crumb takes the name of a chromosome](crumb-takes-the-name-of-a-chromosome.md)
+- [A cut at an old gap leaves scaffolds that end in N](cut-at-an-old-gap-leaves-scaffolds-that-end-in-n.md)
+- [A copy that was cut short hid two whole folders](cut-copy-hides-whole-folders.md)
 - [CRAM without a container, and cut pzstd and xz, pass as whole](cut-cram-pzstd-and-xz-pass-as-whole.md)
+- [A fetch into a shared state folder that was cut short blocked every resume](cut-fetch-blocks-every-resume.md)
+- [A move that was cut short left the saved reads on the hosts](cut-move-leaves-the-reads-on-the-hosts.md)
 - [A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
 - [A node publishes into the next sample's OUT](cut-off-node-publishes-the-last-sample-into-the-next-out.md)
 - [A damaged or restored OUT overruled sound backups](damaged-out-is-copied-over-the-sound-backups.md)
@@ -124,7 +141,10 @@ not in this repository, since the tests have taken their place.
 - [A dash was not standard input for `dump` and `matrix`](dash-is-not-standard-input-for-dump-and-matrix.md)
 - [`-` is not standard input for `--list` and `query --fasta`](dash-is-not-standard-input-for-lists-and-lookups.md)
 - [The judge forbade a deaf member of a team of two to go on alone](deaf-member-of-two-blames-the-other.md)
+- [A deep amplicon is written hundreds of times](deep-amplicon-is-written-hundreds-of-times.md)
 - [A deep genome that was read alone had its lone errors as contigs again](deep-genome-has-its-lone-errors-as-contigs-again.md)
+- [Deep Hi-C leaves a misjoin at a repeat uncut](deep-hi-c-leaves-a-misjoin-at-a-repeat-uncut.md)
+- [A deep genome beside a thinner one is in no file](deep-hifi-genome-beside-a-thinner-one-is-in-no-file.md)
 - [An enriched locus of long reads exceeded the memory](deep-locus-of-long-reads-exceeds-memory.md)
 - [A quarter of a deep molecule in two variants was in no file](deep-molecule-in-two-variants-is-lost.md)
 - [A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs](deep-molecule-is-lost.md)
@@ -150,8 +170,11 @@ not in this repository, since the tests have taken their place.
 - [A folder that a cleaner had emptied got its batches back, but no job resumed from it](emptied-folder-gets-its-batches-back-but-not-its-job.md)
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
 - [An empty environment variable made every command fail](empty-variable-is-refused.md)
+- [Ends in two copies of a short repeat are joined](ends-in-two-copies-of-a-short-repeat-are-joined.md)
 - [The true ends of a linear plasmid were taken for errors, and left the contigs](ends-of-a-linear-plasmid-are-taken-for-errors.md)
+- [The ends of linear molecules are in no file](ends-of-linear-molecules-are-in-no-file.md)
 - [An epoch waited for a read that hung in the background](epoch-waits-for-a-read-that-hangs-in-the-background.md)
+- [Equal HiFi reads falsify the depth](equal-hifi-reads-falsify-the-depth.md)
 - [Frequent errors cut a deep molecule that has copies in the nucleus (open in part)](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
 - [Errors of a deep and noisy molecule could still make short contigs](errors-of-a-deep-molecule-still-make-short-contigs.md)
 - [The errors of contaminated long reads counted as present](errors-of-contaminated-long-reads-now-count-as-present.md)
@@ -172,10 +195,12 @@ not in this repository, since the tests have taken their place.
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
 - [`evaluate` overlooked a lost or doubled subgenome](evaluate-overlooks-a-lost-or-doubled-subgenome.md)
 - [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
+- [`evaluate` takes the miscounted runs of HiFi reads for missing sequence (open)](evaluate-takes-miscounted-runs-of-hifi-reads-for-missing-sequence.md)
 - [`evaluate` took the second file of a pattern for reads](evaluate-takes-the-second-haplotype-of-a-glob-for-reads.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Under srun, `evaluate` did not find kept reads that another sample had set aside](evaluate-under-srun-misses-kept-reads-that-wait.md)
 - [Under srun, `evaluate` judged an assembly by an earlier sample's kept reads](evaluate-under-srun-takes-an-earlier-samples-kept-reads.md)
+- [`evaluate` warns that a QV of 99 is too low](evaluate-warns-that-a-qv-of-99-is-too-low.md)
 - [Every node read a large assembly through, where it had no time for that](every-node-reads-a-large-assembly-through.md)
 - [The example script failed a forced job that had a run id of the user's](example-script-fails-a-forced-job-with-its-own-run-id.md)
 - [The example for Slurm failed after its job had succeeded, under `sbatch --export`](example-script-fails-a-stream-job-under-export-none.md)
@@ -185,6 +210,7 @@ not in this repository, since the tests have taken their place.
 - [A stopped job is run again, or finished by a node that was cut off](example-script-runs-a-stopped-job-again.md)
 - [The example script could send SIGTERM to an unrelated process](example-script-signals-a-stale-process-number.md)
 - [One failed look at a file unpaired its mates](failed-look-at-a-file-unpairs-the-mates.md)
+- [A move for which OUT had no room filled it, and blocked the job](failed-move-fills-out.md)
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
 - [A disk that failed as its node started gave exit code 1](failing-disk-at-the-start-asks-for-no-retry.md)
 - [One error of a disk made `matrix` exit with 1](failing-disk-refuses-a-matrix.md)
@@ -193,15 +219,19 @@ not in this repository, since the tests have taken their place.
 - [An `scontrol` that failed made a task ignore `srun --mem` without a word](failing-scontrol-hides-the-memory-of-a-step-without-a-word.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
 - [The failure of a writer that had started thresh was missed](failure-of-a-writer-that-started-thresh-is-missed.md)
+- [Haplotypes that are far apart are both in the contigs (open)](far-hifi-haplotypes-are-both-in-the-contigs.md)
 - [FASTA that is cut in mid-line is assembled (open in part)](fasta-cut-in-mid-line-is-assembled.md)
 - [With reads in FASTA and a small k, nodes exceeded the least `--memory`](fasta-reads-at-a-small-k-exceed-the-least-memory.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
 - [A job that had waited for lost reads ended with its latest fault as the reason](fault-hides-what-a-paused-job-lacks.md)
+- [Two to four whole chromosomes are fused into one](few-whole-chromosomes-are-fused-into-one.md)
 - [Two files that share a later lane counted it twice (open in part)](files-that-share-a-later-lane-count-it-twice.md)
 - [A finished OUT gave 75 if one host was new](finished-out-gives-75-if-one-host-is-new.md)
 - [A command gets the stream that another OUT's command has filled](first-command-gets-the-stream-of-another-out.md)
+- [A folder in a bucket passed as a file without reads](folder-in-a-bucket-passes-as-an-empty-lane.md)
 - [A node that could not read its batches counted as having its state, and its folder was deleted](folder-whose-batches-could-not-be-read-is-still-deleted.md)
 - [`--force` and a `chmod` made a resumed job drop the saved reads of a lost host](force-and-touched-files-drop-a-lost-hosts-reads.md)
+- [`--force` could not scaffold by a relative after Hi-C had failed](force-could-not-scaffold-by-a-relative-after-hi-c.md)
 - [`--force` and a touched file cost a stream its copies on the nodes that did not name it](force-deletes-acknowledged-batches-of-a-stream.md)
 - [`--force` deletes the only readable copy of a CRAM file](force-deletes-kept-reads-of-cram-without-its-reference.md)
 - [`--force` deleted the saved reads of a file that was gone, on the nodes of `--peers` that had not named it](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md)
@@ -211,9 +241,11 @@ not in this repository, since the tests have taken their place.
 - [`--force` no longer freed a peer's disk that the last job filled](force-does-not-free-a-full-disk-of-peers.md)
 - [`--force` replaces what the job reads](force-replaces-the-reference-of-its-own-cram.md)
 - [Under srun, the reads that `--force` had set aside were never found again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md)
+- [`--force` was refused under `--peers` if the job had a relative](force-was-refused-under-peers-with-a-relative.md)
 - [`assemble --force` replaced a finished assembly with an earlier sample's](forced-assembly-is-replaced-by-an-earlier-samples.md)
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
 - [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
+- [`--force` over kept state disowned the old `steps.tsv`](forced-run-disowned-the-old-steps-file.md)
 - [A job of `--peers` with `--force` and a stream waited for a new client if it was killed just after its success](forced-stream-job-that-was-killed-after-publishing-waits.md)
 - [A forged result passed the check where all can write](forged-result-passes-where-all-can-write.md)
 - [A fork of three branches had no best one](fork-of-three-branches-has-no-best.md)
@@ -239,12 +271,22 @@ not in this repository, since the tests have taken their place.
 - [The `--gone` of a node that stood by never lapsed](gone-of-a-node-that-stands-by-never-lapses.md)
 - [`--gone` on one node did not end the wait for a lost node that was comparing its pipe](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
 - [A guest's link borrowed the group of its folder](guests-link-borrows-the-group-of-its-folder.md)
+- [A batch that a host had handed over kept one copy for good](handed-over-batch-keeps-one-copy.md)
 - [`--haplotypes keep` left out many alleles (open in part)](haplotypes-keep-leaves-out-many-alleles.md)
 - [`--haplotypes keep` lacked more alleles of a thin sample after its fix](haplotypes-keep-now-lacks-more-alleles.md)
+- [`--haplotypes keep` writes the plastid twice, and errors as contigs](haplotypes-keep-writes-the-plastid-twice.md)
 - [The first reads of a file were refused as cut under `pipefail`](head-in-a-substitution-is-refused-under-pipefail.md)
 - [Every task of a heterogeneous job took the memory of its first component](heterogeneous-job-takes-the-memory-of-its-first-component.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
+- [Hi-C in BAM was told to go among the ordinary reads](hi-c-in-bam-gets-harmful-advice.md)
+- [Two chromosomes are joined where one arm of a fork is removed](hifi-chromosomes-are-joined-where-one-arm-of-a-fork-is-removed.md)
+- [A diploid is written twice beside a contaminant, sex chromosomes or distant haplotypes](hifi-diploid-is-written-twice-beside-other-sequence.md)
+- [A HiFi draft can outgrow its places](hifi-draft-outgrows-its-places.md)
+- [A haplotype in a bubble within a bubble is in no file](hifi-haplotype-in-a-bubble-within-a-bubble-is-in-no-file.md)
+- [A read that turns round at a telomere folds the contig back](hifi-read-that-turns-round-folds-the-contig-back.md)
+- [Reads of uneven length decide forks at long repeats](hifi-reads-of-uneven-length-decide-forks.md)
 - [High scores in BAM were taken for Phred+64](high-scores-in-bam-are-taken-for-phred-64.md)
+- [A homozygous chromosome is flagged as an organelle](homozygous-hifi-chromosome-is-flagged-as-an-organelle.md)
 - [A host kept the contigs that its job had made of other reads](host-keeps-its-jobs-contigs-of-other-reads.md)
 - [A host that died before the first `srun` failed the job](host-lost-as-the-script-begins-fails-the-job.md)
 - [A host with several nodes that lost large packets could still fail the job](host-of-two-nodes-that-loses-large-packets-fails-the-job.md)
@@ -270,15 +312,20 @@ not in this repository, since the tests have taken their place.
 - [An interrupted evaluation lent its reads to the next sample](interrupted-evaluation-lends-its-reads-to-the-next-sample.md)
 - [An interrupted evaluation of paired files was not resumed once they were gone](interrupted-evaluation-of-paired-files-is-not-resumed.md)
 - [After Ctrl-C, a job with a stream needed `--gone` under new host names](interrupted-job-needs-gone-under-new-host-names.md)
+- [An inversion within a contig turns the whole contig](inversion-within-a-contig-turns-the-whole-contig.md)
 - [A job asked for the rest of a closed stream when the node of a pipe stayed away](job-asks-for-reads-when-the-node-of-a-pipe-is-away.md)
 - [A job ended before it had restored the copies of its kept reads](job-ends-before-it-has-restored-the-copies-of-kept-reads.md)
+- [A stream job failed if most of its hosts left in good order](job-fails-if-most-hosts-leave-together.md)
 - [A job's folder of another owner was passed over](job-folder-of-another-owner-is-passed-over.md)
 - [A job with a stream that was killed before it met the damage in a file refused the mended file](job-killed-before-the-damage-refuses-the-mended-file.md)
+- [A job of one host started afresh in every allocation](job-of-one-host-starts-afresh-in-every-allocation.md)
+- [A job succeeded with parts that were only on hosts which it knew to have left](job-succeeds-with-parts-on-hosts-that-have-left.md)
 - [A job that grew ignored `--gone`](job-that-grows-ignores-gone.md)
 - [A job that has seen its file grow succeeds with part of it](job-that-has-seen-its-file-grow-succeeds-with-half-of-it.md)
 - [A job that was cancelled and submitted again at once was refused](job-that-is-cancelled-and-submitted-again-is-refused.md)
 - [A job waited for a pipe that had been compared](job-waits-for-a-pipe-that-has-been-compared.md)
 - [A job waited for ever for an unfit node that had been half of a small team](job-waits-for-ever-for-an-unfit-node-of-a-small-team.md)
+- [A job with a FASTA input repeated its stages in every allocation](job-with-a-fasta-input-repeated-its-stages.md)
 - [A job with a stream and a touched file could not get more peers](job-with-a-touched-file-cannot-get-more-peers.md)
 - [A job with unusable pairs repeated all work after a loss](job-with-unusable-pairs-repeats-all-work-after-a-loss.md)
 - [Beside a pipe, a joined file of `zstd --long` was refused whatever the memory](joined-zstd-is-refused-beside-a-pipe-whatever-the-memory.md)
@@ -289,6 +336,7 @@ not in this repository, since the tests have taken their place.
 - [Two junctions with one 64-bit hash were taken for one](junction-fingerprint-collision.md)
 - [Kept state with mate pairs served neither `evaluate` nor `--unitigs`](kept-mate-pairs-cannot-be-evaluated.md)
 - [Kept pairs from a pipe served neither `evaluate` nor `--unitigs` nor `--single`](kept-pairs-of-a-pipe-cannot-be-evaluated.md)
+- [Kept reads were not found after a time limit](kept-reads-are-not-found-after-a-time-limit.md)
 - [`evaluate` could use the last sample's kept reads if it named other paths than the assembly did](kept-reads-are-not-held-against-an-assembly-of-other-paths.md)
 - [Kept reads cannot be evaluated after `--long-reads`](kept-reads-cannot-be-evaluated-after-long-reads.md)
 - [The kept reads of a job that has shrunk take no new host](kept-reads-of-a-resized-job-take-no-new-host.md)
@@ -297,6 +345,7 @@ not in this repository, since the tests have taken their place.
 - [Under srun, one killed task or one new host hid the kept reads](kept-reads-under-srun-are-lost-to-one-killed-task.md)
 - [Kept state gave the contigs of single reads for files of mates that were gone](kept-state-drops-the-pairs.md)
 - [Kept state kept the k that was chosen for another `--haplotypes`](kept-state-ignores-haplotypes.md)
+- [A key in an `s3://` URL was logged](key-in-an-s3-url-was-logged.md)
 - [A kill amid the clearing left saved reads for good](kill-amid-the-clearing-leaves-saved-reads-for-good.md)
 - [A kill between two later passes of extension changed the contigs](kill-between-later-passes-changes-the-contigs.md)
 - [A fault in the second join of the pairs gave other contigs](kill-in-the-second-join-gives-other-contigs.md)
@@ -306,6 +355,7 @@ not in this repository, since the tests have taken their place.
 - [A killed node that was slow to end kept its command from resuming](killed-node-that-is-slow-to-end-refuses-the-resume.md)
 - [A job that was killed while it cleared its state away left its batches for good](killed-while-clearing-away-leaves-the-reads-for-good.md)
 - [A lab's results were closed to the lab](labs-results-are-closed-to-the-lab.md)
+- [Lanes of unequal reads give other chromosomes than one lane with all of them](lanes-of-unequal-reads-give-other-chromosomes.md)
 - [Large, edited contigs of an old assembly stayed in another host's OUT](large-edited-contigs-stay-on-another-host.md)
 - [A large rack held both copies of files that only it could read](large-rack-holds-both-copies-of-local-files.md)
 - [The last survivor did not finish the job if it had been left out of the team](last-survivor-that-was-left-out-fails.md)
@@ -325,7 +375,9 @@ not in this repository, since the tests have taken their place.
 - [`--min-contig-len` took pieces away before long reads joined them](least-contig-length-spoils-the-joins-of-long-reads.md)
 - [The least memory for several CRAM files is refused](least-memory-for-several-crams-is-refused.md)
 - [A leaving node ended before it had handed its reads over](leaving-node-can-end-before-its-hand-over.md)
+- [The leftovers of a cut move hid the kept reads of a finished job](leftovers-of-a-cut-move-hide-kept-reads.md)
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
+- [A linear molecule with a terminal repeat is closed into a circle (open)](linear-molecule-with-a-terminal-repeat-is-closed.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
 - [One link that broke just as a job with a stream began could fail the job](link-that-breaks-at-the-start-fails-a-stream-job.md)
 - [A link to standard input was opened anew](link-to-standard-input-is-opened-anew.md)
@@ -351,6 +403,7 @@ not in this repository, since the tests have taken their place.
 - [A loop that `set -e` ends at `head` passed as a whole pipe (open in part)](loop-that-set-e-ends-at-head-passes-as-whole.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
+- [The loss of a site's first name server failed the job](loss-of-the-first-name-server-fails-the-job.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
 - [A lossy host's connection was renewed in vain](lossy-hosts-connection-is-renewed-in-vain.md)
 - [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
@@ -363,8 +416,10 @@ not in this repository, since the tests have taken their place.
 - [A majority that lost the race to publish exited with 75 beside the right contigs](majority-that-loses-the-race-to-publish-fails.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
 - [A thousand doubtful lanes exceeded `--memory`](many-lanes-exceed-memory.md)
+- [Many lanes of Hi-C crash one node after another](many-lanes-of-hi-c-crash-node-after-node.md)
 - [Many queries at once still exceed the least memory (open in part)](many-queries-still-exceed-the-least-memory.md)
 - [Many clients at once took the nodes over `--memory`](many-submits-exceed-memory.md)
+- [After a double slash, second mates were fetched from another URL](mates-after-a-double-slash-come-from-another-url.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
 - [Two pipes of mates counted twice if one host paired them and another did not](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
 - [Mates that `count` has kept are assembled as single reads](mates-that-count-has-kept-are-assembled-as-single-reads.md)
@@ -387,19 +442,24 @@ not in this repository, since the tests have taken their place.
 - [A job with a stream could not go on once a file that was cut short had been mended](mended-file-strands-a-streams-reads.md)
 - [Merged mates are taken for long reads, or hide them](merged-mates-are-taken-for-long-reads.md)
 - [Some messages misled](messages-that-mislead.md)
+- [A misjoin within a chromosome is not listed as unlike the relative](misjoin-within-a-chromosome-is-not-unlike-the-relative.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
 - [A command whose file is missing gives the last sample's contigs (open in part)](missing-file-gives-the-last-samples-contigs.md)
+- [A mitochondrion whose repeats recombine is written twice](mitochondrion-with-recombining-repeats-is-written-twice.md)
 - [Each copy of a deep molecule that is in short pieces can count towards the genome's size](molecule-in-pieces-counts-towards-the-size.md)
 - [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
 - [A secret that a colleague had moved was repeated in the log](moved-secret-is-repeated-in-the-log.md)
+- [A stopped job started afresh on one host, and left its state in OUT](moved-state-is-ignored-on-one-host.md)
 - [Three faults of the fixes for kept reads and late nodes](moving-kept-reads-to-out-left-loose-ends.md)
 - [A leader that had been cut off went on without a sound host](mute-leader-goes-on-without-a-sound-host.md)
 - [A name could forge a line of the log](name-forges-a-line-of-the-log.md)
 - [The name of a new OUT was not synced](name-of-a-new-out-is-not-synced.md)
 - [Names became markup in MultiQC's report](names-become-markup-in-the-multiqc-report.md)
 - [Nanopore reads at 30x still passed for an assembly](nanopore-reads-at-30x-still-pass-for-an-assembly.md)
+- [The sample's own Nanopore reads are dropped if their errors follow the context](nanopore-reads-whose-errors-follow-the-context-are-dropped.md)
+- [A nearly inbred sample is written up to 1.24 times](nearly-inbred-hifi-sample-is-written-a-quarter-too-long.md)
 - [`--force` cleared away the state of a running job of an older build](new-build-deletes-the-state-of-a-running-9a3407d-job.md)
 - [Under srun, a new host could not join a job once a saved file was gone](new-host-of-srun-cannot-join-once-a-file-is-gone.md)
 - [A new leader gave way to its own group](new-leader-gives-way-to-its-own-group.md)
@@ -426,10 +486,14 @@ not in this repository, since the tests have taken their place.
 - [Nodes that cleared one state folder at the same time could leave a folder behind](nodes-that-share-a-state-folder-leave-one-behind.md)
 - [Nodes that had joined without their state folders let other reads replace a batch that was acknowledged](nodes-without-their-folders-vouch-for-a-stream.md)
 - [A noisy, deep genome could still be cut beside a trace of other DNA, or get a false contig](noisy-deep-genome-is-still-cut-beside-other-dna.md)
+- [A lane of Nanopore reads beside HiFi reads spoilt the contigs in silence](noisy-lane-beside-hifi-spoils-the-contigs.md)
 - [A very deep and noisy molecule in two variants was partly lost](noisy-molecule-in-two-variants-is-still-partly-lost.md)
+- [Noisy reads in the file of HiFi reads spoil the contigs](noisy-reads-in-the-file-of-hifi-reads-spoil-the-contigs.md)
 - [Standard input that does not block failed the job](non-blocking-standard-input-is-refused.md)
 - [Cleaning removed the true variants of a plastid's copies in the nucleus](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
+- [An object that was overwritten during its last reply gave a mix of two versions](object-overwritten-in-its-last-reply-gives-a-mix.md)
 - [With one old disk and one unreadable disk, other reads replaced acknowledged ones](old-disk-and-unreadable-disk-let-other-reads-in.md)
+- [An older job on a host displaced the one that had stopped](older-local-job-displaces-the-stopped-one.md)
 - [One bad sector in a header stopped a job that was resumed with an open stream (open for several)](one-bad-sector-in-a-header-stops-a-resumed-job.md)
 - [One host's disk that turned read-only failed the whole job](one-disk-that-turns-read-only-fails-the-job.md)
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
@@ -461,10 +525,13 @@ not in this repository, since the tests have taken their place.
 - [The orphans of an SRA run are taken for mates](orphans-of-an-sra-run-are-taken-for-mates.md)
 - [Other reads with the same size and time passed for the file that had been read (open in part)](other-reads-of-the-same-size-and-time-are-not-read.md)
 - [`--force` replaced an assembly that had been given the name of OUT during the run](out-exchanged-during-the-run-costs-another-assembly.md)
+- [A server that was down for 12 s, or that limited requests, ended a job or cost it sound hosts](outage-or-limit-of-a-server-ends-a-job.md)
 - [Pairs wrote a tandem array as one copy](pairs-write-a-tandem-array-as-one-copy.md)
+- [A panic that recurred cost host after host](panic-costs-host-after-host.md)
 - [Five commands panicked, and `score` overflowed its stack](panics-and-a-stack-overflow.md)
 - [Parts were still deleted if their manifest could not be read](parts-beside-an-unread-manifest-are-still-deleted.md)
 - [`--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts](parts-leave-large-edited-contigs-beside-them.md)
+- [Both copies of a part of a stream's result lay in one rack](parts-of-a-streams-result-stay-in-one-rack.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
 - [Parts that a team had begun to publish again were taken for the user's](parts-that-a-team-published-twice-were-taken-for-the-users.md)
 - [Parts that the user had copied and edited were deleted if no manifest was beside them](parts-without-a-manifest-are-deleted.md)
@@ -474,7 +541,9 @@ not in this repository, since the tests have taken their place.
 - [A few seconds of full disks kept a sound node out for minutes](pause-lengthens-later-quarantines.md)
 - [A paused host exited with 0 beside the contigs of another host's differing copy](paused-host-succeeds-with-the-contigs-of-another-hosts-copy.md)
 - [A host that was away exited with 0 for the evaluation of another host's copy of the assembly](paused-host-succeeds-with-the-evaluation-of-another-hosts-assembly.md)
+- [A paused job restored copies after 30 s, where the manual says 5](paused-job-restores-copies-after-30-s.md)
 - [A paused job said why again and again](paused-job-says-why-again-and-again.md)
+- [PCR copies of a chimera join two chromosomes, and copies with adapters become contigs](pcr-copies-of-a-hifi-chimera-join-two-chromosomes.md)
 - [A peer without its folder let a kept stream replace another sample's result](peer-without-its-folder-replaces-another-samples-result.md)
 - [A peer without its record assembled the kept stream of the last sample](peer-without-its-record-assembles-the-kept-stream.md)
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
@@ -482,7 +551,9 @@ not in this repository, since the tests have taken their place.
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
 - [Peers that were killed as they ended asked for a retry that could not work](peers-killed-as-they-end-ask-for-a-useless-retry.md)
 - [Peers on one host listened on every interface](peers-on-one-host-listen-on-every-interface.md)
+- [Peers scaffolded by kept Hi-C that none of them named](peers-scaffolded-by-hi-c-that-none-named.md)
 - [Peers that shared a disk were not refused at once if their copies could not fit on it](peers-that-share-a-disk-each-count-its-room.md)
+- [Peers whose names had only IPv6 addresses never met](peers-whose-names-have-only-ipv6-never-meet.md)
 - [A circle did not end with its first bases, and long reads never opened one](piece-of-a-chromosome-is-called-circular.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 - [A node with a pipe could give up after a firewall had forgotten all connections](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
@@ -494,10 +565,13 @@ not in this repository, since the tests have taken their place.
 - [Index reads in a pipe were taken for mates](piped-index-reads-are-taken-for-mates.md)
 - [`plan` added the long reads to the size of the genome](plan-adds-long-reads-to-the-size-of-the-genome.md)
 - [`plan` left out the parity of saved batches](plan-leaves-out-the-parity.md)
+- [`plan` named a memory that was refused, or that the graph of HiFi reads outgrew](plan-names-too-little-memory.md)
 - [A plasmid at about 280x was cut by its lone errors again](plasmid-at-280x-is-cut-by-its-lone-errors-again.md)
 - [A plasmid is spliced into the chromosome (open in part)](plasmid-is-spliced-into-the-chromosome.md)
 - [A plasmid was taken for the errors of a deeper relative](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
 - [Half of a noisy plasmid of a few copies was in no file](plasmid-of-a-few-copies-is-in-no-file.md)
+- [A plastid in the Hi-C stops all cuts](plastid-in-the-hi-c-stops-all-cuts.md)
+- [A plastid with recurring errors has further contigs (partly open)](plastid-with-recurring-errors-has-further-hifi-contigs.md)
 - [The assembly of a repetitive polyploid passed for reads](polyploid-assembly-in-long-contigs-passes-for-reads.md)
 - [`check` rejects a result that its job has made again](power-cut-after-success-makes-check-reject-the-result.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
@@ -506,7 +580,10 @@ not in this repository, since the tests have taken their place.
 - [A private mount of FUSE was refused as open to others](private-mount-of-fuse-is-refused-as-open-to-others.md)
 - [A private USB disk was refused as open to others](private-usb-disk-is-refused-as-open-to-others.md)
 - [A prolog that printed a line hid a lost host from the example script](prolog-that-prints-hides-a-lost-host.md)
+- [Proxies, redirections and certificates that work with curl failed a job](proxies-redirections-and-certificates-differ-from-curl.md)
 - [A publisher exited with 75, though its OUT held the job's result and other nodes had exited with 0](publisher-fails-though-its-result-is-in-out.md)
+- [A publisher that ran out of descriptors failed the job on all hosts](publisher-out-of-descriptors-fails-the-job.md)
+- [A purged haplotype leads a contig into another chromosome](purged-hifi-haplotype-leads-a-contig-into-another-chromosome.md)
 - [`query` could never succeed if one request took a node over 9 s](query-can-never-succeed-if-a-lookup-takes-over-nine-seconds.md)
 - [A running client did not follow a job whose last run had lacked two tasks](query-follows-two-absent-tasks-to-one-address.md)
 - [`query` gave up on a thin link that it kept full](query-gives-up-on-a-thin-link-that-it-keeps-full.md)
@@ -516,13 +593,14 @@ not in this repository, since the tests have taken their place.
 - [A queued job of a dead run replaced the matrix](queued-job-of-a-dead-run-replaces-the-matrix.md)
 - [Rare seeds of the simulator still fail (open)](rare-seeds-of-the-simulator-still-fail.md)
 - [Rarer endings of compression hid a file's format from `count`](rarer-endings-of-compression-hide-the-format.md)
+- [Two kinds of read names were still misjudged](read-names-were-mended-by-cases.md)
 - [A disk that can be read but not synced fails a resume](readable-disk-that-cannot-sync-fails-a-resume.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [Reads that an access list closed to the group got open results](reads-closed-by-an-access-list-get-open-results.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
 - [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)
-- [The reads of a host that had left were passed over when the result was lost](reads-of-a-departed-host-are-passed-over.md)
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
+- [The reads of a host that had left were passed over when the result was lost](reads-of-a-departed-host-are-passed-over.md)
 - [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
 - [A panic that recurs asked for a retry](recurring-panic-asks-for-a-retry.md)
 - [The reference called a linear chromosome circular](reference-calls-a-linear-chromosome-circular.md)
@@ -532,9 +610,13 @@ not in this repository, since the tests have taken their place.
 - [One refused `submit` of the wrong file blocked the stream for good](refused-submit-blocks-the-stream.md)
 - [A gap that was refuted still took its pieces out of the contigs](refuted-gap-takes-its-pieces-out-of-the-contigs.md)
 - [Other spellings of standard input were still opened anew](relative-link-to-standard-input-is-opened-anew.md)
+- [A relative that orders nothing passes as used](relative-that-orders-nothing-passes-as-used.md)
+- [The one host that saw the relative was needed to the end](relative-was-needed-to-the-end.md)
+- [Removed ways are joined through short repeats](removed-hifi-ways-are-joined-through-short-repeats.md)
 - [Exchanged names made a success delete another job's reads](renamed-job-folder-costs-another-job-its-acknowledged-reads.md)
 - [The same pipe on two hosts still counted twice if their `--batch-size` differed](repeated-pipe-with-another-batch-size-counts-twice.md)
 - [The same pipe on two hosts still counted twice if only one said `--interleaved`](repeated-pipe-with-other-pairing-counts-twice.md)
+- [An assembly that was replaced at its URL was recorded as the old one](replaced-assembly-was-recorded-as-the-old-one.md)
 - [A first host that was replaced answered on after the stop](replaced-first-host-answers-on-after-the-stop.md)
 - [Replaced hosts that booted again split a stream job](replaced-hosts-that-boot-split-a-stream-job.md)
 - [A node that had been replaced, but lived on, split a job with a stream (open in part)](replaced-node-that-lives-on-splits-the-job.md)
@@ -557,23 +639,28 @@ not in this repository, since the tests have taken their place.
 - [A simulated job that is restarted waits for a crawling disk for longer than the judge allows (open)](restart-waits-for-a-crawling-disk.md)
 - [A restarted first host never finds the spare of the second (open)](restarted-first-host-never-finds-the-spare.md)
 - [A serving job failed beside a file of the user's, once both holders of a part had been restarted](restarted-holders-of-parts-forget-them.md)
+- [A restarted peer with two pipes can fail the job](restarted-peer-with-two-pipes-fails-the-job.md)
 - [An OUT that was restored wrote over the later manifests of the backups](restored-out-overwrites-the-manifests-of-the-backups.md)
+- [A restored stream job with a relative replaced a result without `--force`](restored-stream-job-with-a-relative-replaced-a-result.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
 - [A resume failed if nodes took longer than the pause limit to check their batches](resume-fails-while-nodes-check-their-batches.md)
 - [A resume waited for ever if reading the saved batches hung on all nodes](resume-waits-for-ever-on-a-hung-disk.md)
 - [A resume hung if one program wrote two named pipes, and only one had been saved](resume-with-two-pipes-of-one-writer-hangs.md)
 - [A resume without a lost peer dropped its saved reads](resume-without-a-lost-peer-drops-its-saved-reads.md)
 - [A resumed job leaves out a file that was added](resumed-job-leaves-out-a-file-that-was-added.md)
+- [A resumed job published another host's private assembly openly](resumed-job-published-a-private-assembly-openly.md)
 - [The retry of a team that stood still failed before it had begun](retry-fails-before-it-has-begun.md)
 - [A job of `srun` that returned to earlier hosts forgot acknowledged reads](return-to-earlier-hosts-forgets-acknowledged-reads.md)
+- [A host that had been away brought back a replaced relative](returning-host-brought-back-a-replaced-relative.md)
 - [A node that came back paused the host that was assembling alone](returning-node-fails-the-host-that-assembles-alone.md)
 - [A node that came back held up what was left of a team, and a sound node failed](returning-node-holds-up-the-rest-of-a-team.md)
-- [A returning peer stopped the survivors of a rack](returning-peer-stops-the-survivors-of-a-rack.md)
 - [A peer that returned as two others died stopped the survivors](returning-peer-stops-the-survivors.md)
+- [A returning peer stopped the survivors of a rack](returning-peer-stops-the-survivors-of-a-rack.md)
 - [A name that is used again gives the last sample's contigs if a node's note is damaged](reused-name-passes-once-a-note-is-damaged.md)
 - [A name that was used again put the last sample's closed stream into the next one's OUT](reused-name-puts-a-closed-stream-into-another-out.md)
 - [A run on kept reads was reported as a fault](reusing-kept-reads-is-reported-as-a-fault.md)
 - [More HiFi reads joined less](rival-pieces-make-more-hifi-reads-join-less.md)
+- [The cluster, the reference and the plan gave the same reads different roles](roles-differ-between-commands.md)
 - [Restarts that came less than 16 s apart failed a job that could advance](rolling-restarts-fail-a-job-that-saves-its-files.md)
 - [A rotten copy and one crash lose an acknowledged batch (open in part)](rotten-copy-and-one-crash-lose-an-acknowledged-batch.md)
 - [A rough `--genome-size` miscounted subgenomes that are close and heterozygous](rough-size-miscounts-close-heterozygous-subgenomes.md)
@@ -584,14 +671,22 @@ not in this repository, since the tests have taken their place.
 - [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
 - [Samples that shared a `--state-dir` under `srun` locked each other out](samples-that-share-a-state-folder-lock-each-other-out.md)
+- [Satellites draw the warning of mixed individuals](satellites-draw-the-warning-of-mixed-individuals.md)
 - [Saved reads were open to all where modes are fixed](saved-reads-are-open-to-all-where-modes-are-fixed.md)
+- [The saved reads of an expired URL served no command](saved-reads-of-a-refused-url-were-stranded.md)
+- [The saved relative was not used if the contigs had other stamps](saved-relative-was-not-used-beside-copied-contigs.md)
+- [`scaffold --force` deleted its own input if that was in parts](scaffold-deleted-its-input-in-parts.md)
+- [A scaffold gets the name of a contig, or of a comment](scaffold-gets-the-name-of-a-contig.md)
 - [A chromosome of very many contigs exceeded `--memory`](scaffold-of-many-contigs-exceeds-memory.md)
+- [An interrupted scaffolding lent its Hi-C to the next assembly](scaffolding-lent-its-hi-c-to-the-next-assembly.md)
+- [The scaffolds of a closed result were open to all](scaffolds-of-a-closed-result-were-open.md)
 - [The completeness without errors flattered a collapsed repeat whose errors are as frequent as its variants](second-completeness-flatters-a-noisy-collapsed-repeat.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [The second of two hosts published again after its serving job had succeeded](second-host-marks-a-stopped-jobs-result-as-serving.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
 - [The second of two hosts stayed on standby, so its lost copies of a stream were never made again](second-host-on-standby-never-gets-its-copies-back.md)
 - [The second of two hosts still published again after a success, if the job had been resumed](second-host-still-marks-a-resumed-jobs-result.md)
+- [A second strain cuts the main one into pieces](second-strain-cuts-the-main-strain-into-pieces.md)
 - [A second submission dropped the reads of a suspended job](second-submission-drops-the-reads-of-a-suspended-job.md)
 - [A second submission splits a running job, or cuts off its clients](second-submission-splits-a-running-stream-job.md)
 - [The seeded test of two commands hung in one of some thousand cases](seeded-test-of-two-commands-hangs.md)
@@ -611,6 +706,7 @@ not in this repository, since the tests have taken their place.
 - [A state disk that was sick from the start failed a job of `--peers` if that host had a pipe](sick-disk-fails-a-peers-job-whose-host-has-a-pipe.md)
 - [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)
 - [A peer with a full disk did not see which of its batches had been dropped](sick-peer-supplies-dropped-batches.md)
+- [A signed URL shows on a command line](signed-url-shows-on-a-command-line.md)
 - [After SIGTERM, a job assembled a pipe that had been cut short](sigterm-closed-a-pipe-that-was-cut-short.md)
 - [A leaving node ended while its last copies were on their way](sigterm-ends-a-node-while-its-copies-are-on-their-way.md)
 - [Leaving nodes handed nothing to a host that stood by](sigterm-hands-nothing-to-a-host-that-was-slow.md)
@@ -621,18 +717,22 @@ not in this repository, since the tests have taken their place.
 - [A `--genome-size` that is too small gives a wrong depth (open in part)](size-that-is-too-small-gives-a-wrong-depth.md)
 - [A slow controller made a task ignore `srun --mem`](slow-controller-hides-the-memory-of-a-step.md)
 - [A node with a slow disk of its own stayed, if its host had another node](slow-disk-of-one-node-hides-behind-its-host.md)
+- [A slow link to the server was taken for no progress](slow-link-to-a-server-is-taken-for-no-progress.md)
 - [A slow node was left out though the rest lacked a majority](slow-node-is-left-out-though-the-rest-lack-a-majority.md)
 - [A job failed at its pause limit while a slow pipe was bringing the batches that it lacked](slow-pipe-outlasts-the-pause-of-its-job.md)
 - [If OUT took over 48 s to sync, the job could never finish](slow-sync-of-out-never-finishes.md)
 - [A long sync or check of the disk counted as no progress, though it advanced](slow-sync-that-advances-fails-the-job.md)
 - [A pipe in small batches exceeded `--memory` without bound](small-batches-of-a-pipe-exceed-memory.md)
+- [A circle of a read's length, or a plastid without a nucleus, is not written once as a circle](small-circles-and-lone-plastids-are-no-circles.md)
 - [Five statements of the guide were false, and amounts that are too low were not labelled](small-false-statements-of-the-guide.md)
+- [A small first host failed a job of HiFi reads, and the failure asked for a retry](small-first-host-fails-a-hifi-job.md)
 - [Some polyploids that are contaminated, thin or very uneven were still miscounted](some-polyploids-are-still-miscounted.md)
 - [Some sound CRAM stopped a job](some-sound-inputs-still-stop-a-job.md)
 - [Some variants of a deep molecule's copies were still lost](some-variants-of-a-molecules-copies-are-still-lost.md)
 - [Sorted reads that were dealt into two files were refused](sorted-reads-dealt-into-two-files-are-refused.md)
 - [Other reads replace acknowledged ones once all manifests are damaged](sound-batches-are-unusable-once-all-manifests-are-damaged.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
+- [Sound contigs are cut at plastid DNA](sound-contigs-are-cut-at-plastid-dna.md)
 - [The sound end of a link was left out in place of one that had failed](sound-end-of-a-link-goes-in-place-of-a-failed-one.md)
 - [A sound host was left out for its links to slow ones](sound-host-is-left-out-among-slow-ones.md)
 - [Nanopore BAM with move tables is called damaged, or all but hangs](sound-nanopore-bam-is-called-damaged.md)
@@ -650,12 +750,15 @@ not in this repository, since the tests have taken their place.
 - [Under `srun`, the first host's short copy of a file won against those of all other hosts](srun-succeeds-with-the-first-hosts-short-copy.md)
 - [A task of srun that was run again in its step exited with 0 at once](srun-task-that-is-run-again-exits-0-without-contigs.md)
 - [One attempt with another number of tasks lost the acknowledged reads of a job of srun](srun-with-other-task-count-loses-acknowledged-reads.md)
+- [Contacts of other contigs gave other chromosomes](stale-contacts-gave-other-chromosomes.md)
 - [A stale mount of the reads on one peer fails the job (open in part)](stale-mount-of-the-reads-on-one-host-fails-the-job.md)
+- [Connections that stalled cost a sound host, an epoch, or the news of the success](stalled-connections-cost-a-sound-host.md)
 - [Scratch space that stalled made an upgraded job forget its reads](stalled-scratch-space-makes-an-upgraded-job-start-afresh.md)
 - [A spill that stalled made its node fall silent](stalled-spills-silence-a-node.md)
 - [Standard input was opened anew](standard-input-is-opened-again.md)
 - [A file on standard input lost reads if it was reached by a link, or was also open as another descriptor](standard-input-loses-reads-to-a-look-at-its-names.md)
 - [A job whose `--memory` was accepted fails later if a pipe or a stream has very many batches (open)](started-job-with-a-pipe-stops-for-memory.md)
+- [A state on a local disk of an unlisted kind was not moved](state-on-an-unlisted-filesystem-is-not-moved.md)
 - [`status` said `saved` of single and of unsynced copies](status-says-saved-of-a-single-copy.md)
 - [`status` shows the job of another OUT](status-shows-the-job-of-another-out.md)
 - [Hosts that are lost faster than a scatter takes keep a job from finishing its graph](steady-churn-keeps-a-job-in-the-scatter.md)
@@ -664,16 +767,20 @@ not in this repository, since the tests have taken their place.
 - [`stop` failed for a node that had been given as gone](stop-fails-for-a-node-that-was-given-as-gone.md)
 - [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)
 - [`stop` failed at one side of a serving job, though it could have reached the other](stop-fails-while-a-serving-team-is-short.md)
+- [`stop` from afar ends the job, and then exits with 1](stop-from-afar-exits-with-1.md)
 - [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
 - [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
 - [A stopped job left the nodes that only its client reached to ask for a retry](stop-leaves-cut-off-nodes-to-ask-for-a-retry.md)
 - [`stop` ended a local job, and then failed for want of an answer](stop-of-a-local-job-goes-unanswered.md)
 - [`stop` exited with 0 on the side of most voters, and most of the team went on](stop-on-the-side-of-most-voters-is-forgotten.md)
 - [`stop` succeeded though a cut-off node could still publish](stop-succeeds-though-a-cut-off-node-may-publish.md)
+- [A stopped evaluation took the kept reads of its assembly away](stopped-evaluation-takes-the-kept-reads-away.md)
 - [A node that had missed `stop` answered the next job's lookups](stopped-job-answers-the-next-query-of-its-name.md)
+- [A stopped local job split, and its success deleted an acknowledged stream](stopped-local-job-splits.md)
 - [After a pause, the nodes of a job with many files never rejoined](stopped-nodes-never-get-their-invitations-again.md)
 - [One stranger's handshakes made a job fail](stranger-stalls-a-job-with-handshakes.md)
 - [A job of srun gave up its stream while a task was absent that might have had it](stream-is-given-up-while-a-task-is-absent.md)
+- [A stream job with a state folder on its hosts was left there at the time limit](stream-job-is-not-copied-at-the-time-limit.md)
 - [A stream job of `srun` did not always resume](stream-job-of-srun-does-not-always-resume.md)
 - [A job with a stream failed on losing the first of two hosts, even when all of its reads were in](stream-job-pauses-without-the-first-of-two-hosts.md)
 - [`submit` gave up on a thin link that it kept full](submit-gives-up-on-a-thin-link-that-it-keeps-full.md)
@@ -718,16 +825,24 @@ not in this repository, since the tests have taken their place.
 - [A thinly read hexaploid beside a contaminant got far shorter contigs than from `4d8eec97`](thin-hexaploid-beside-a-contaminant-gets-short-contigs.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
 - [Thin DNA that resembles a deep plasmid was partly lost](thin-relative-of-a-plasmid-loses-more.md)
+- [Thin samples have more wrong bases than before](thin-samples-have-more-wrong-bases-than-before.md)
+- [Thin sequence of a haploid is taken for an allele](thin-sequence-of-a-haploid-is-taken-for-an-allele.md)
 - [Part of a stretch at 6x was lost in a polyploid (open in part)](thin-stretches-are-still-partly-lost.md)
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
+- [Thinly read alleles are in no file (open)](thinly-read-alleles-are-in-no-file.md)
 - [Three copies became two while a sound host stood by](three-copies-become-two-while-a-sound-host-stands-by.md)
+- [The stop moved the state onto itself, and deleted it](time-limit-moves-the-state-onto-itself.md)
 - [The times of the faults in `run.json` could go backwards](times-of-faults-go-backwards.md)
 - [A trace of a contaminant kept the errors of deep reads](trace-of-a-contaminant-keeps-the-errors-of-deep-reads.md)
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
+- [The true genome size purges a subgenome of HiFi reads](true-genome-size-purges-a-subgenome-of-hifi-reads.md)
 - [Thin contigs were called contamination, and overruled the true size](true-size-is-overruled-by-thin-contigs.md)
 - [The true size of an autotetraploid was ignored](true-size-of-an-autotetraploid-is-now-ignored.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
+- [Two copies of a repeat pass for one (open in part)](two-copies-of-a-repeat-pass-for-one.md)
+- [Two circles of one depth that share a long repeat are written as one (open)](two-hifi-circles-that-share-a-repeat-are-one.md)
+- [Two hosts could take the graph with them, and one could take the layout of HiFi reads](two-hosts-take-the-graph-with-them.md)
 - [Two hosts that swapped their ranks lost acknowledged reads, and the success deleted both copies](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md)
 - [Two processes could draw the same random number](two-processes-draw-the-same-number.md)
 - [Two refusals named the wrong cause](two-refusals-name-the-wrong-cause.md)
@@ -747,10 +862,12 @@ not in this repository, since the tests have taken their place.
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [An upgrade without locks deletes a node's new record](upgrade-without-locks-deletes-the-record.md)
+- [After an upgrade, `--force` left the old build's contigs on another host](upgraded-force-left-the-old-contigs-on-another-host.md)
 - [An upgraded job of `srun` was stranded by the loss of its last old host](upgraded-job-is-stranded-by-the-loss-of-its-last-old-host.md)
 - [An upgraded job kept the misread scores of a BAM file](upgraded-job-keeps-misread-scores-of-a-bam.md)
 - [An upgraded job takes a changed file](upgraded-job-takes-a-changed-file-and-deletes-its-saved-reads.md)
 - [An upgraded job takes a cut file for a stream that has not begun (open)](upgraded-job-takes-a-cut-file-for-a-new-stream.md)
+- [An upgraded job was refused since its mates are now paired](upgraded-job-was-refused-for-its-new-pairing.md)
 - [An upgraded stream that ends in an orphan could not be closed](upgraded-stream-that-ends-in-an-orphan-cannot-be-closed.md)
 - [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)
 - [A variant that is no more frequent than a deep molecule's usual errors is lost (open)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
@@ -762,6 +879,8 @@ not in this repository, since the tests have taken their place.
 - [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
 - [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)
 - [A watcher that outlived its allocation requeued the job for ever](watcher-that-outlives-its-allocation-requeues-the-job-for-ever.md)
+- [What a bridge cuts off a HiFi contig is in no file](what-a-bridge-cuts-off-a-hifi-contig-is-in-no-file.md)
+- [What only the short reads had was in no file beside HiFi reads](what-only-short-reads-have-is-lost-beside-hifi.md)
 - [A whole copy on one host counted twice](whole-copy-on-one-host-counts-twice.md)
 - [A woken host locks out a second spare (open)](woken-host-locks-out-a-second-spare.md)
 - [A replaced host that was back locked out its spare](woken-host-locks-out-its-spare.md)
@@ -778,6 +897,7 @@ not in this repository, since the tests have taken their place.
 - [A stray quote in a note swallowed the workflow's samples](workflow-drops-the-rows-after-a-stray-quote-in-a-note.md)
 - [The workflow dropped the samples above the header](workflow-drops-the-samples-above-the-header.md)
 - [A dry run made an archived sample fail for good](workflow-dry-run-makes-an-archived-sample-fail-for-good.md)
+- [The workflow always failed a sample that had only long reads](workflow-fails-a-sample-of-only-long-reads.md)
 - [An archived sample failed for good once a file had been fetched back](workflow-fails-an-archived-sample-once-a-file-was-fetched-back.md)
 - [The workflow forgot a refusal after `--forcerun`](workflow-forgets-a-refusal-after-forcerun.md)
 - [Two samples with long names got the same names of contigs](workflow-gives-two-samples-the-same-contig-names.md)
@@ -785,7 +905,9 @@ not in this repository, since the tests have taken their place.
 - [The workflow kept a sample that the last release had refused](workflow-keeps-a-sample-that-the-last-release-refused.md)
 - [A dry run hid long reads that had been replaced](workflow-keeps-the-assembly-of-long-reads-replaced-while-it-ran.md)
 - [The workflow kept what an orphaned job had made of replaced reads](workflow-keeps-the-table-that-an-orphaned-job-made-of-replaced-reads.md)
+- [The workflow kept the chromosomes of a relative that was replaced](workflow-kept-the-chromosomes-of-a-replaced-relative.md)
 - [The workflow merged a sample that thresh had refused](workflow-merges-a-sample-that-thresh-has-refused.md)
+- [The workflow dropped reads at URLs, kept a stale result, and shrank a matrix at a 403](workflow-misjudges-reads-at-urls.md)
 - [The workflow never succeeded if the hosts numbered the reads differently](workflow-never-succeeds-if-hosts-number-the-reads-differently.md)
 - [The workflow read an ASCII sheet as Shift JIS](workflow-reads-an-ascii-sheet-as-shift-jis.md)
 - [The workflow succeeded without looking at its results](workflow-succeeds-without-looking-at-its-results.md)
@@ -796,4 +918,5 @@ not in this repository, since the tests have taken their place.
 - [The workflow wrote through a colleague's link](workflow-writes-through-a-colleagues-link-in-out.md)
 - [Most wrong bases of a filled gap were in upper case](wrong-bases-of-a-filled-gap-are-in-upper-case.md)
 - [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
+- [A young insertion of the plastid is spelt as the plastid, or lost](young-plastid-insertion-is-spelt-as-the-plastid.md)
 - [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)
