@@ -98,16 +98,18 @@ impl Backups {
     }
 
     fn tidy(self, cleanup: &Cleanup, end: &End) {
-        let Self { state, locks, server, has_streams, .. } = self;
+        let Self { state, locks: (task_locks, folder_lock), server, has_streams, .. } = self;
         let has_succeeded = matches!(end.outcome, Outcome::Published(_));
         let keep_state = cleanup.keep_state || has_streams && has_succeeded && server.is_some();
         if has_succeeded && server.is_none() {
-            drop(locks);
+            drop(task_locks);
             cleanup.remove_backups(&state);
         } else {
             Cleanup { keep_state, ..cleanup.clone() }.run(&state, &end.outcome, Some(end));
-            drop(locks);
+            drop(task_locks);
         }
+        // Only now, so that a task which gets the folder to itself finds no backup that another is still removing.
+        drop(folder_lock);
         if let Some((server, id)) = server.zip(cleanup.id).filter(|_| has_succeeded && keep_state) {
             let place = state.folder(id, None).job_folder().0;
             tracing::warn!(
