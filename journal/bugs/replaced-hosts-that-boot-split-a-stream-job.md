@@ -18,7 +18,7 @@ A job of any size split so if one host left at SIGTERM and got a spare, all othe
 
 **Cost.** A host that comes back after its spare has crashed needs `--gone`, if another node has been restarted too, and most of the team has not run on. The manifest has a new field, `former_ips`.
 
-## A host that was never there (open)
+## A host that was never there
 
 The same tester split a job whose last host was down when it began, so that a spare was that rank's first member. The others left at SIGTERM, and got spares. Then all the first hosts booted.
 The job has never seen the late one, so that passes for a spare of a host that has crashed. The two histories look alike to the nodes that answer.
@@ -29,4 +29,9 @@ The job has never seen the late one, so that passes for a spare of a host that h
 | Note why a process has left, and doubt a stranger only if most of the team left at SIGTERM while the job lived on | An independent reader of this entry, a model, named it. It would spare the ordinary resume, and has not been tried |
 | Ask the replaced process whether it runs | The manifest has only a digest of its address, and silence would prove nothing |
 
-**Test.** [The script](../../tests/known/hosts/late-host-and-drained-hosts-split-a-stream-job.py) is expected to fail.
+**Fix.** It came with [another](job-fails-if-most-hosts-leave-together.md), by which members that are leaving have no vote. The leavers' folders then say that the last team rests on the hosts that stayed, and a stranger does not speak for those.
+We learnt of it when the script that was expected to fail passed. It then held in 5 of 5 runs, in 2 of 2 with the hosts leaving in turn, and in 4 of 4 on five hosts.
+
+**Test.** `hosts_that_have_left_together_do_not_go_on_with_a_stranger`.
+
+**Cost.** If most hosts have left and the rest are then lost, the leavers need `--gone` to resume.

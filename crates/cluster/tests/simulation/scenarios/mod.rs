@@ -200,6 +200,7 @@ scenarios! {
     splits::an_empty_disk_makes_no_majority_of_a_team_that_has_gone_on: 12,
     splits::an_empty_disk_makes_no_majority_beside_spares_for_hosts_that_may_go_on: 8,
     splits::only_the_second_of_two_hosts_gets_a_spare_without_the_users_word: 12,
+    splits::hosts_that_have_left_together_do_not_go_on_with_a_stranger: 12,
     splits::the_first_of_the_last_two_hosts_gets_no_spare_without_the_users_word: 8,
     splits::a_host_that_has_left_may_be_back_beside_the_one_that_wins_a_tie: 8,
     splits::most_nodes_with_old_disks_form_no_second_team: 12,

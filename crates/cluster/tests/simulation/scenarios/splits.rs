@@ -134,6 +134,23 @@ pub fn the_first_of_the_last_two_hosts_gets_no_spare_without_the_users_word() ->
     job
 }
 
+/// The one that stayed may be going on with spares for them, and a host that the job has never seen does not speak for it.
+pub fn hosts_that_have_left_together_do_not_go_on_with_a_stranger() -> Script {
+    let mut job = half_saved(3, |it| it.spec.own_inputs = true);
+    job.terminate([0, 1]);
+    job.wait_until("they have left", |job| !job.is_running(0) && !job.is_running(1));
+    job.cut_power([2]);
+    job.destroy([2]);
+    job.network().move_port(2);
+    job.start([0, 1, 2]);
+    assert_form_no_team(&mut job, &[0, 1, 2]);
+    job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 2"));
+    job.kill([2]);
+    job.start_without([2], &[2]);
+    job.await_whole_team();
+    job
+}
+
 /// The first host wins the tie, and goes on with the last, of whose return the second has not heard.
 pub fn a_host_that_has_left_may_be_back_beside_the_one_that_wins_a_tie() -> Script {
     let mut job = half_saved(3, |it| {
