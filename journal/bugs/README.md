@@ -14,6 +14,7 @@ not in this repository, since the tests have taken their place.
 - [CRAM of the archive profile stops a started job for memory](archive-cram-stops-a-started-job-for-memory.md)
 - [Archived long reads took a sound table out of the matrix](archived-long-reads-take-a-sound-table-out-of-the-matrix.md)
 - [An array of many units at the end of a chromosome was called a circular organelle](array-at-the-end-of-a-chromosome-is-called-circular.md)
+- [An array of telomeric units within a chromosome breaks it](array-of-telomeric-units-breaks-each-chromosome.md)
 - [An array of twelve units was again written as one](array-of-twelve-units-is-again-written-as-one.md)
 - [An assembly in FASTQ, or thin HiFi reads, lost the k-mers that they have once](assembly-in-fastq-passes-for-reads.md)
 - [An assembly that is named after its reads passes for reads](assembly-named-after-its-reads-passes-for-reads.md)
@@ -443,6 +444,7 @@ not in this repository, since the tests have taken their place.
 - [Merged mates are taken for long reads, or hide them](merged-mates-are-taken-for-long-reads.md)
 - [Some messages misled](messages-that-mislead.md)
 - [A misjoin within a chromosome is not listed as unlike the relative](misjoin-within-a-chromosome-is-not-unlike-the-relative.md)
+- [Misjoins in short contigs stay, and fuse chromosomes](misjoins-of-short-contigs-stay.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
 - [A command whose file is missing gives the last sample's contigs (open in part)](missing-file-gives-the-last-samples-contigs.md)
@@ -731,6 +733,7 @@ not in this repository, since the tests have taken their place.
 - [Some variants of a deep molecule's copies were still lost](some-variants-of-a-molecules-copies-are-still-lost.md)
 - [Sorted reads that were dealt into two files were refused](sorted-reads-dealt-into-two-files-are-refused.md)
 - [Other reads replace acknowledged ones once all manifests are damaged](sound-batches-are-unusable-once-all-manifests-are-damaged.md)
+- [Sound chromosomes that are mostly repeats are cut](sound-chromosomes-with-repeats-are-cut.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
 - [Sound contigs are cut at plastid DNA](sound-contigs-are-cut-at-plastid-dna.md)
 - [The sound end of a link was left out in place of one that had failed](sound-end-of-a-link-goes-in-place-of-a-failed-one.md)
@@ -847,6 +850,7 @@ not in this repository, since the tests have taken their place.
 - [Two processes could draw the same random number](two-processes-draw-the-same-number.md)
 - [Two refusals named the wrong cause](two-refusals-name-the-wrong-cause.md)
 - [Two submissions that started together both ran in one OUT](two-submissions-that-start-together-split-a-stream-job.md)
+- [Two tasks that ended together left an empty folder of backups](two-tasks-leave-an-empty-folder-of-backups.md)
 - [A returning node's bindings, which had never been acknowledged, refused a client that had had acknowledgements](unacknowledged-bindings-of-a-returning-node-refuse-a-running-client.md)
 - [With unequal cores on its hosts, a job was refused memory that it had](uneven-cores-under-srun-refuse-the-allocated-memory.md)
 - [Uneven coverage was set apart as a contaminant](uneven-coverage-is-set-apart-as-a-contaminant.md)

@@ -11,3 +11,5 @@
 **Test.** `a_chromosome_is_joined_across_an_array_of_telomeric_units`.
 
 **Cost.** None.
+
+**What is left.** The tester's sample of six chromosomes gives seven scaffolds, where it gave 11 or 12. So one such array still breaks its chromosome.
