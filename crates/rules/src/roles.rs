@@ -153,12 +153,9 @@ impl Roles {
         let (mut seeds, mut alone) =
             (survey.seeds(&roles, all.bases)?, Self { method: Method::Overlaps, ..roles.clone() });
         noisy_lanes(&mut seeds, lanes.len()).into_iter().for_each(|lane| alone.unused[lane] = Some(Unused::Noisy));
-        if is_settled {
-            return Ok(alone);
-        }
         let accurate = seeds.into_iter().filter(|it| alone.unused[it.1].is_none()).map(|it| it.0);
-        let short_reads = counted.reads - roles.sum(&long, GivenAs::is_counted).reads;
-        let is_better = suffice(accurate.collect()) && !survey.is_lacking(&alone, short_reads)?;
+        let short_reads = || counted.reads - roles.sum(&long, GivenAs::is_counted).reads;
+        let is_better = suffice(accurate.collect()) && (is_settled || !survey.is_lacking(&alone, short_reads())?);
         Ok(if is_better { alone } else { roles })
     }
 

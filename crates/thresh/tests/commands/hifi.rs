@@ -159,7 +159,9 @@ fn deep_reads_of_the_same_genome_take_the_place_of_short_ones() {
     sandbox.run("assemble -t 3 -o alone long.fq");
     for long in ["--long-reads long.fq", "long.fq"] {
         assert!(run(long));
-        assert_eq!(sandbox.read("out/contigs.fa"), sandbox.read("alone/contigs.fa"), "{long}");
+        for name in ["contigs.fa", "contigs.tsv", "spectrum.tsv"] {
+            assert_eq!(sandbox.read(&format!("out/{name}")), sandbox.read(&format!("alone/{name}")), "{long}: {name}");
+        }
     }
     assert!(!run("-k 63 --long-reads long.fq"));
     [thin, foreign]

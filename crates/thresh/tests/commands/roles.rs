@@ -38,6 +38,15 @@ fn a_lane_of_noisy_long_reads_is_left_out_beside_accurate_ones_and_is_named() {
 }
 
 #[test]
+fn a_thin_accurate_lane_does_not_stand_in_for_a_deep_noisy_one() {
+    let sandbox = sample("--coverage 0 --long-reads hifi --long-coverage 4");
+    sandbox.run(&format!(
+        "simulate -t 2 -o noisy {GENOME} --coverage 0 --long-reads nanopore --long-error-rate 0.01 --long-coverage 30"
+    ));
+    assert!(sandbox.fail("assemble -t 2 -o out long.fq noisy/long.fq").contains("too noisy"));
+}
+
+#[test]
 fn reads_with_seven_errors_in_a_thousand_are_refused_as_the_manual_says() {
     let sandbox = sample("--coverage 0 --long-reads nanopore --long-error-rate 0.007 --long-coverage 30");
     assert!(sandbox.fail("assemble -t 2 -o out long.fq").contains("too noisy"));
