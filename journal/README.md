@@ -53,7 +53,7 @@ MEGABASES SEED` in an entry is that generator.
 | Testing that | [Fault tests](fault-tests.md), [those that failed now and then](flaky-tests.md), [the small findings of the reviews](small-findings.md), [the seeded simulator](fault-simulation.md), [the black-box checker](black-box-checker.md), [seven flagged histories](flagged-histories.md), [contradictions in the documents](contradictions.md), [faults on real hosts](faults-on-real-hosts.md), [the audit](audit.md), [fewer harnesses](fewer-harnesses.md), [checks before publishing](checks-before-publishing.md), [an independent review of promise 6 and of the changed tests](review-of-safety.md), [an independent audit](independent-audit.md), [another after the new rule for leaving hosts out](audit-after-holdups-and-scaffolds.md), [one after mate pairs and waves](audit-after-mate-pairs-and-waves.md), [one after paced waves and spilling](audit-after-paced-waves-and-spilling.md), [a review of shared folders and false successes](review-of-shared-folders.md), [one of changed tests and of spilling](review-of-changed-tests.md), [checking `evaluate`](checking-evaluate.md), [an audit on separate hosts](audit-on-separate-hosts.md), [one after the first fixes of the reviewers' bugs](audit-after-the-first-fixes.md), [one after the second](audit-after-the-second-fixes.md), [after the third](audit-after-the-third-fixes.md), [after the last](audit-after-the-last-fixes.md), [one of HiFi, chromosomes and URLs](audit-of-chromosomes-and-urls.md), [small findings about saved reads](small-findings-saved-reads.md), [about waiting](small-findings-waiting.md), [about the figures of a genome](small-findings-figures-of-genomes.md) |
 | Checking the redesigns | [Racks, elastic teams and the work on speed](audit-of-racks-and-speed.md), [saved tables, churn and the workflow](audit-of-tables-and-churn.md), [the unchecked promises](audit-of-the-unchecked-promises.md), [the final program](audit-of-the-final-program.md) |
 | Mending by cause | [Copies without a team](copies-without-a-team.md), [parity](parity.md), [who may go on](who-may-go-on.md), [where `srun` saves reads](where-srun-saves-reads.md), [the end of a step](end-of-a-step.md), [the checks before publishing](checks-before-publishing.md), [one guard for paths](one-guard-for-paths.md), [knowing a source by its reads](knowing-a-source-by-its-reads.md), [rewording CRAM](rewording-cram.md), [the writers of pipes](writers-of-pipes.md), [mates among single reads](finding-unpaired-mates.md), [ending in doubt](ending-in-doubt.md), [limits on fresh samples](limits-on-fresh-samples.md), [arrays and contaminants](arrays-and-contaminants.md), [the rows of a sheet](rows-of-a-sheet.md), [thresholds of assemblies](thresholds-of-assemblies.md), [the workflow's receipts](receipts-of-the-workflow.md) |
-| Checking those fixes | [Comparing restored work](comparing-restored-work.md), [the tests that changed](changed-tests.md), [those that changed for speed](tests-changed-for-speed.md), [what the fixes cost](cost-of-the-second-fixes.md) |
+| Checking those fixes | [Comparing restored work](comparing-restored-work.md), [the tests that changed](changed-tests.md), [those that changed for speed](tests-changed-for-speed.md), [what the fixes cost](cost-of-the-second-fixes.md), [and the next ones](cost-of-the-third-fixes.md) |
 | Speed and scale | [The tail of the full job](tail-of-the-full-job.md), [its first stages on 64 hosts](first-stages-on-64-hosts.md) and [on 240](first-stages-on-240-hosts.md), [the second on 64](second-stages-on-64-hosts.md) and [on 240](second-stages-on-240-hosts.md), [the third on 240](third-stages-on-240-hosts.md), [what is left of the tail](what-is-left-of-the-tail.md), [the final build on 64](final-build-on-64-hosts.md), [the records of the late steps](late-records.md), [Where the time goes](speed.md), [TLS](tls-cost.md), [packets](packets.md), [what one host does](ledger-of-a-host.md), [routing and buffers](routing.md), [the bytes before the pairs](bytes-before-pairs.md), [16 Gb on 240 hosts](sixteen-gigabases.md) and [a trace of it](trace-of-the-full-job.md), [its last runs](full-job.md), [counting while sending](counting-while-sending.md) and [in paced waves](paced-waves.md), [memory](memory.md), [the pool in which everything spills](pool.md), [fresh memory](fresh-memory.md), [the default assembly](default-assembly.md) and [its speed](default-speed.md), [1,000 nodes](thousand-nodes.md) and [the same on 500 hosts](a-thousand-hosts.md), [16 Gb of HiFi and Hi-C](hifi-and-hi-c-on-64-hosts.md), [400 hosts](separate-hosts.md), [64 after the redesigns](sixty-four-hosts.md), [16 Gb again](sixteen-gigabases-again.md) and [losses at the worst moments](losses-on-64-hosts.md), [slow hosts](slow-hosts.md) and [what 64 wait for](what-64-hosts-wait-for.md) and [what 240 do](what-240-hosts-wait-for.md), [the final measurements of each version](final-measurements.md) and [the first with pairs](first-with-pairs.md) |
 | For users | [Judging an assembly](evaluating.md), [files ready to submit](files-to-submit.md), [scaffolds](scaffolds.md), [mate pairs](mate-pairs.md), [never destroying a user's file](users-files.md), [folders that others can write to](shared-folders.md), [exit 0 with another sample's contigs](other-samples.md), [meeting under Slurm](slurm-rendezvous.md), [what `thresh plan` says](plan.md), [the progress line](progress.md), [estimating the genome](estimates.md), [finding the right peak](right-peak.md), [subgenomes or haplotypes](subgenomes-or-haplotypes.md), [releases and exit codes](releases.md) |
 | Slow and unequal hosts | [Copies behind the work](copies-behind-the-work.md), [shared scans](shared-scans.md), [unequal and unsteady hosts](unequal-hosts.md), [dealing by presence](dealing-by-presence.md), [the known waits](known-waits.md), [starting during ingest](starting-during-ingest.md), [what a lost host costs](cheap-losses.md) |

@@ -603,6 +603,7 @@ not in this repository, since the tests have taken their place.
 - [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
 - [The reads of a host that had left were passed over when the result was lost](reads-of-a-departed-host-are-passed-over.md)
+- [Long reads with under 0.5% of errors are refused (open)](reads-with-under-half-a-percent-of-errors-are-refused.md)
 - [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
 - [A panic that recurs asked for a retry](recurring-panic-asks-for-a-retry.md)
 - [The reference called a linear chromosome circular](reference-calls-a-linear-chromosome-circular.md)
@@ -825,6 +826,7 @@ not in this repository, since the tests have taken their place.
 - [A tetraploid of the right size is merged beside a contaminant](tetraploid-of-the-right-size-is-merged-beside-a-contaminant.md)
 - [Uneven subgenomes were collapsed more often than by `4f0f696` (open in part)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
+- [A thin accurate lane displaced a deep noisy one](thin-accurate-lane-displaces-a-deep-one.md)
 - [A thinly read hexaploid beside a contaminant got far shorter contigs than from `4d8eec97`](thin-hexaploid-beside-a-contaminant-gets-short-contigs.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
 - [Thin DNA that resembles a deep plasmid was partly lost](thin-relative-of-a-plasmid-loses-more.md)
@@ -839,6 +841,7 @@ not in this repository, since the tests have taken their place.
 - [A trace of a contaminant kept the errors of deep reads](trace-of-a-contaminant-keeps-the-errors-of-deep-reads.md)
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
+- [The true genome size purges a subgenome beside a deep contaminant (open)](true-genome-size-purges-a-subgenome-beside-a-deep-contaminant.md)
 - [The true genome size purges a subgenome of HiFi reads](true-genome-size-purges-a-subgenome-of-hifi-reads.md)
 - [Thin contigs were called contamination, and overruled the true size](true-size-is-overruled-by-thin-contigs.md)
 - [The true size of an autotetraploid was ignored](true-size-of-an-autotetraploid-is-now-ignored.md)
