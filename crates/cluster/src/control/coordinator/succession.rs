@@ -236,7 +236,8 @@ fn is_no_process_elsewhere(roster: &Roster, manifest: &JobManifest) -> bool {
 pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
     let (spec, job) = (&roster.config.spec, manifest.job);
     let mut new = roster.followers.iter().filter(|(_, it)| it.report.job.is_none()).map(|(&node, _)| node);
-    let replaced = unconfirmed_predecessors(roster, job);
+    let mut replaced = unconfirmed_predecessors(roster, job);
+    replaced.extend(predecessors_of_blank_majority(roster, manifest));
     let hosts = BTreeSet::from_iter(replaced.values().map(|it| it.host));
     let may_have_come = |node| {
         roster.predecessor_elsewhere(job, node).is_some_and(|it| !hosts.contains(&it.host))
@@ -256,6 +257,22 @@ pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) 
         || hosts.len() == 1 && (may_have_spare || new.any(may_have_come)) && are_most_replaced(roster, manifest);
     let could_split = manifest.has_open_stream() || spec.serve && spec.own_inputs;
     replaced.into_keys().filter(|_| may_go_on && could_split).collect()
+}
+
+/// The latest processes of the peers that have come back blank while a stream is open, if those are on several hosts and are most of
+/// a team that may be the last. Clones are likelier than the loss of so many disks at once, whatever names and addresses they have.
+fn predecessors_of_blank_majority<'a>(roster: &'a Roster, manifest: &JobManifest) -> BTreeMap<usize, &'a Process> {
+    let predecessor = |(&node, new): (&usize, &Follower)| {
+        let former = roster.latest_process(manifest.job, node)?;
+        let may_run = former.incarnation != new.incarnation && !former.has_left && !roster.is_said_to_be_gone(node);
+        (new.is_blank(manifest.job) && may_run).then_some((node, former))
+    };
+    let blank = BTreeMap::from_iter(roster.followers.iter().filter_map(predecessor));
+    let is_doubted = roster.config.spec.own_inputs
+        && manifest.has_open_stream()
+        && BTreeSet::from_iter(blank.values().map(|it| it.host)).len() > 1
+        && electorates(roster, manifest).any(|(_, team)| team.is_won(|node| blank.contains_key(&node)));
+    if is_doubted { blank } else { BTreeMap::new() }
 }
 
 fn unconfirmed_predecessors(roster: &Roster, job: u64) -> BTreeMap<usize, &Process> {
