@@ -40,5 +40,5 @@ and the hosts run on in a network that is cut off. A clone can have every byte o
 [The script](../../tests/known/hosts/clones-split-a-stream-job.py) is expected to fail.
 
 An independent reader of that argument, a model, saw that the script's clones are blank. Their twin history is the loss of two of three disks at once, which may well need `--gone`. So the argument holds only for clones with their disks.
-A trial in `unconfirmed_replacements` doubted blank processes of an open stream if they are on several hosts and are most of the last team. The script then held in two runs of two, and 60 tests of old disks, losses, partitions and rejoining passed.
+A trial in `unconfirmed_replacements` (`c2671564`) doubted blank processes of an open stream if they are on several hosts and are most of the last team. The script then held in two runs of two, and 60 tests of old disks, losses, partitions and rejoining passed.
 It is not in the product yet, since it has had no sweep of the simulator.
